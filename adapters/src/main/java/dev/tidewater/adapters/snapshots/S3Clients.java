@@ -14,6 +14,9 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.S3ServiceClientConfiguration;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** Builds S3 clients. Credentials, and a region unless one is given, come from the SDK's usual chain. */
 final class S3Clients {
@@ -34,11 +37,7 @@ final class S3Clients {
     static S3Client build(@Nullable URI endpoint, @Nullable String region, Runnable onThrottled) {
         S3ClientBuilder builder = S3Client.builder()
                 .overrideConfiguration(all -> all.addExecutionInterceptor(new ThrottleWatch(onThrottled)))
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(MAX_CONNECTIONS)
-                        .connectionTimeout(CONNECT_TIMEOUT)
-                        .connectionMaxIdleTime(MAX_IDLE_TIME)
-                        .socketTimeout(SILENCE_TIMEOUT));
+                .httpClientBuilder(http(SILENCE_TIMEOUT));
         if (endpoint != null) {
             // Many servers other than Amazon's lack chunked uploads and trailing checksums. Runs carry their own.
             // Where a checksum is required, as for deleting many objects, older ones know only MD5.
@@ -55,10 +54,40 @@ final class S3Clients {
         return builder.build();
     }
 
+    /** With the same server, region and credentials as a client. */
+    static PresignedReads presignedReadsBeside(
+            S3Client client, @Nullable URI endpoint, String bucket, Runnable onThrottled) {
+        S3ServiceClientConfiguration settings = client.serviceClientConfiguration();
+        S3Presigner.Builder builder = S3Presigner.builder()
+                .s3Client(client)
+                .region(settings.region())
+                .credentialsProvider(settings.credentialsProvider())
+                .serviceConfiguration(S3Configuration.builder()
+                        .pathStyleAccessEnabled(endpoint != null)
+                        .build());
+        settings.endpointOverride().ifPresent(builder::endpointOverride);
+        return new PresignedReads(
+                builder.build(),
+                http(PresignedReads.TIMEOUT).build(),
+                bucket,
+                new ThrottleWatch(onThrottled)::onStatus);
+    }
+
+    private static Apache5HttpClient.Builder http(Duration silenceTimeout) {
+        return Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTIONS)
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .connectionMaxIdleTime(MAX_IDLE_TIME)
+                .socketTimeout(silenceTimeout);
+    }
+
     private record ThrottleWatch(Runnable onThrottled) implements ExecutionInterceptor {
         @Override
         public void afterTransmission(Context.AfterTransmission answer, ExecutionAttributes attributes) {
-            int status = answer.httpResponse().statusCode();
+            onStatus(answer.httpResponse().statusCode());
+        }
+
+        void onStatus(int status) {
             if (status == HttpStatusCode.SERVICE_UNAVAILABLE || status == HttpStatusCode.THROTTLING) {
                 onThrottled.run();
             }

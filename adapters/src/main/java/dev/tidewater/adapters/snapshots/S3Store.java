@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -63,6 +64,7 @@ final class S3Store implements OpenStore {
     private final HedgedReads largeReads =
             new HedgedReads(Thread.ofPlatform().name("store-fetch-", 0).daemon().factory());
     private final S3Client s3;
+    private final PresignedReads presigned;
     private final String bucket;
     private final String keyPrefix;
     private final String server;
@@ -71,6 +73,7 @@ final class S3Store implements OpenStore {
     private S3Store(S3Location location, @Nullable URI endpoint) {
         this.s3 = S3Clients.build(endpoint, location.region(), throttling::onRefused);
         this.bucket = location.bucket();
+        this.presigned = S3Clients.presignedReadsBeside(s3, endpoint, bucket, throttling::onRefused);
         this.keyPrefix = location.prefix();
         this.server = endpoint == null ? "" : " at " + endpoint;
         // A spread store gets its speed from its many servers. Each has one disk, on which it would copy the parts to
@@ -127,10 +130,16 @@ final class S3Store implements OpenStore {
             // HTTP cannot ask for an empty range.
             return new byte[0];
         }
+        String range = "bytes=" + position + "-" + (position + length - 1);
+        Optional<byte[]> quick =
+                length <= SMALL_READ_BYTES ? presigned.read(keyPrefix + name, range, length) : Optional.empty();
+        if (quick.isPresent()) {
+            return quick.get();
+        }
         GetObjectRequest request = GetObjectRequest.builder()
                 .bucket(bucket)
                 .key(keyPrefix + name)
-                .range("bytes=" + position + "-" + (position + length - 1))
+                .range(range)
                 .overrideConfiguration(within(reads, length))
                 .build();
         byte[] bytes = call(reads, "read", name, () -> readAgainIfCut(request, length));
@@ -212,6 +221,7 @@ final class S3Store implements OpenStore {
     public void close() {
         smallReads.close();
         largeReads.close();
+        presigned.close();
         s3.close();
     }
 
