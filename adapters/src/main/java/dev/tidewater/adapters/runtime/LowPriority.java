@@ -27,7 +27,13 @@ public final class LowPriority {
 
     private static final int LOWEST_NICENESS = 19;
 
+    private static final ThreadLocal<Boolean> IS_LOW = new InheritableThreadLocal<>();
+
     private LowPriority() {}
+
+    static boolean isThisThread() {
+        return IS_LOW.get() != null;
+    }
 
     public static ThreadFactory of(ThreadFactory threads) {
         return work -> threads.newThread(() -> {
@@ -38,6 +44,7 @@ public final class LowPriority {
 
     /** The threads that it starts afterwards inherit this. */
     public static void forThisThread() {
+        IS_LOW.set(true);
         // Elsewhere the call would slow the whole process: only Linux keeps a niceness for each thread.
         if ("Linux".equals(System.getProperty("os.name"))) {
             lower(CALLER, NICENESS);

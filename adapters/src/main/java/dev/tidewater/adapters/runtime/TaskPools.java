@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -36,8 +36,8 @@ public final class TaskPools implements Tasks, AutoCloseable {
 
     private final Executor loop;
     private final ExecutorService localReads;
-    private final ExecutorService remoteReads;
-    private final ExecutorService layerReads;
+    private final RemoteReaders remoteReads;
+    private final InheritedPriority layerReads;
     private final ExecutorService recovery;
     private final ExecutorService upkeep;
     private final ExecutorService checkups;
@@ -58,9 +58,9 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.loop = loop;
         this.pauses = new PauseMeter(clock);
         this.localReads = new GrowingPool(32, threads(threadPrefix + "local-read-"));
-        // At normal priority, so many threads would starve the loop of a small machine until it missed its heartbeats.
-        this.remoteReads = new GrowingPool(REMOTE_READERS, LowPriority.of(threads(threadPrefix + "remote-read-")));
-        this.layerReads = new GrowingPool(2 * REMOTE_READERS, LowPriority.of(threads(threadPrefix + "layer-read-")));
+        this.remoteReads = new RemoteReaders(REMOTE_READERS, threads(threadPrefix + "remote-read-"));
+        ThreadFactory layerReaders = threads(threadPrefix + "layer-read-");
+        this.layerReads = new InheritedPriority(() -> new GrowingPool(REMOTE_READERS, layerReaders));
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
         this.checkups = new GrowingPool(1, threads(threadPrefix + "checkup-"));
@@ -128,8 +128,10 @@ public final class TaskPools implements Tasks, AutoCloseable {
     @Override
     public void runSideBySide(List<Runnable> reads) throws IOException {
         try {
-            for (Future<Object> read :
-                    layerReads.invokeAll(reads.stream().map(Executors::callable).toList())) {
+            List<FutureTask<Boolean>> begun =
+                    reads.stream().map(read -> new FutureTask<>(read, true)).toList();
+            begun.forEach(layerReads::execute);
+            for (Future<Boolean> read : begun) {
                 read.get();
             }
         } catch (InterruptedException | RejectedExecutionException e) {
@@ -145,13 +147,12 @@ public final class TaskPools implements Tasks, AutoCloseable {
     public void close() {
         closed = true;
         pauses.close();
-        layerReads.shutdownNow();
-        for (Kind kind : Kind.values()) {
-            pool(kind).shutdownNow();
-        }
+        remoteReads.close();
+        layerReads.close();
+        List.of(localReads, recovery, upkeep, checkups, merges, longMerges).forEach(ExecutorService::shutdownNow);
     }
 
-    private ExecutorService pool(Kind kind) {
+    private Executor pool(Kind kind) {
         return switch (kind) {
             case LOCAL_READ -> localReads;
             case REMOTE_READ -> remoteReads;

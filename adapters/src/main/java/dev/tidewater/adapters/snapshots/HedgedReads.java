@@ -1,12 +1,12 @@
 package dev.tidewater.adapters.snapshots;
 
+import dev.tidewater.adapters.runtime.InheritedPriority;
 import dev.tidewater.engine.port.Tasks;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -36,12 +36,12 @@ final class HedgedReads implements AutoCloseable {
 
     private static final int MAX_CREDIT = 10 * READS_PER_HEDGE;
 
-    private final ExecutorService threads;
+    private final InheritedPriority threads;
     private double usualNanos = FIRST_GUESS_NANOS;
     private int credit = MAX_CREDIT;
 
     HedgedReads(ThreadFactory factory) {
-        this.threads = Executors.newCachedThreadPool(factory);
+        this.threads = new InheritedPriority(() -> Executors.newCachedThreadPool(factory));
     }
 
     /** The slower request is left to end by itself, since cutting it short would cost its connection. */
@@ -74,7 +74,7 @@ final class HedgedReads implements AutoCloseable {
 
     @Override
     public void close() {
-        threads.shutdownNow();
+        threads.close();
     }
 
     private synchronized long delayNanos(int length) {

@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.snapshots;
 
-import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.engine.port.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -44,7 +43,7 @@ final class S3Store implements OpenStore {
     /** The most that S3 takes or copies in one request. */
     private static final long MAX_REQUEST_BYTES = 5L << 30;
 
-    /** Single events make many small reads, which must leave the engine its core. Larger ones bring what all events wait for. */
+    /** Single events make many small reads, whose cost is that of the request. Larger ones bring what all events wait for. */
     private static final int SMALL_READ_BYTES = 256 << 10;
 
     private static final int MAX_DELETIONS = 1_000;
@@ -59,8 +58,8 @@ final class S3Store implements OpenStore {
     private final Patience reads = new Patience(READ_PATIENCE, System::nanoTime);
     private final Patience writes = new Patience(WRITE_PATIENCE, System::nanoTime);
     private final Throttling throttling = new Throttling(System::nanoTime);
-    private final HedgedReads smallReads = new HedgedReads(
-            LowPriority.of(Thread.ofPlatform().name("store-read-", 0).daemon().factory()));
+    private final HedgedReads smallReads =
+            new HedgedReads(Thread.ofPlatform().name("store-read-", 0).daemon().factory());
     private final HedgedReads largeReads =
             new HedgedReads(Thread.ofPlatform().name("store-fetch-", 0).daemon().factory());
     private final S3Client s3;

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeoutException;
@@ -80,6 +81,19 @@ class TaskPoolsTest {
         assertThat(answer(Kind.MERGE, TaskPoolsTest::niceness)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
         assertThat(answer(Kind.UPKEEP, TaskPoolsTest::niceness)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
         assertThat(answer(Kind.LOCAL_READ, TaskPoolsTest::niceness)).isEqualTo(Result.ok(normal));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aLoneReadOfTheStoreHasNormalPriorityAndItsLayersHaveTheirCallers() throws Exception {
+        int normal = niceness();
+        Tasks.Task<Integer> ofALayer = () -> {
+            FutureTask<Integer> layer = new FutureTask<>(TaskPoolsTest::niceness);
+            tasks.runSideBySide(List.of(layer));
+            return layer.resultNow();
+        };
+        assertThat(answer(Kind.UPKEEP, ofALayer)).isIn(Result.ok(10), Result.ok(Math.max(10, normal)));
+        assertThat(answer(Kind.REMOTE_READ, ofALayer)).isEqualTo(Result.ok(normal));
     }
 
     @Test

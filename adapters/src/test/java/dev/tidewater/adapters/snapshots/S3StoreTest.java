@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.s3.S3Client;
 
 class S3StoreTest extends OpenStoreContract {
     @AutoClose
@@ -159,6 +161,33 @@ class S3StoreTest extends OpenStoreContract {
                             .as("less than a timeout")
                             .isLessThan(Duration.ofSeconds(3));
                 });
+    }
+
+    @Test
+    void aServerThatChecksSignaturesTakesAPresignedReadOfAnyRange() throws IOException {
+        disk.write("a", 0, new byte[] {1, 2, 3}, 3);
+        store.upload("a", disk, 3);
+        URI endpoint = URI.create(server.url());
+        try (S3Client client = S3Clients.build(endpoint, "eu-west-1", () -> {});
+                PresignedReads reads = S3Clients.presignedReadsBeside(client, endpoint, "state", () -> {})) {
+            assertThat(reads.read("jobs/one/a", "bytes=0-0", 1).orElseThrow()).containsExactly(1);
+            assertThat(reads.read("jobs/one/a", "bytes=1-2", 2).orElseThrow()).containsExactly(2, 3);
+            assertThat(reads.read("jobs/one/a", "bytes=2-3", 2)).isEmpty();
+        }
+    }
+
+    @Test
+    void aStoreThatForbidsPresignedRequestsIsReadAllTheSame() throws IOException {
+        AtomicInteger forbidden = new AtomicInteger();
+        withStub(
+                exchange -> {
+                    boolean isPresigned = exchange.getRequestURI().getQuery() != null;
+                    forbidden.addAndGet(isPresigned ? 1 : 0);
+                    answer(exchange, isPresigned ? 403 : 206, isPresigned ? "-" : "x");
+                },
+                opened -> assertThat(opened.read("object", 0, 1)).containsExactly('x'));
+
+        assertThat(forbidden).hasPositiveValue();
     }
 
     @Test

@@ -73,7 +73,7 @@ final class LongWaitLog {
                 .computeIfAbsent(range.epoch(), _ -> new EnumMap<>(Wait.class))
                 .merge(causeOf(range, nowNanos), 1, Integer::sum));
         RangeTask latest = Collections.max(late, Comparator.comparingLong(range -> waitedNanos(range, nowNanos)));
-        if (waitedNanos(latest, nowNanos) > LONG_WAIT_NANOS && takeTurn(nowNanos)) {
+        if (waitedNanos(latest, nowNanos) > LONG_WAIT_NANOS && nowNanos > watchedSince.nanos() && takeTurn(nowNanos)) {
             Totals now = totals(nowNanos);
             LOG.info(
                     "{} {} has kept an event waiting for {}: {}. {} of this worker's {} ranges are late. {}",
