@@ -113,3 +113,26 @@ So what is left of a public move is the new owners' first seconds. One of the sp
 ## Eighth run
 **The question.** Everything that the sixth run showed has been mended, and none of it was tried at that size again. The cases `hot` and `herd` have never run there.
 Which cases still overload a two-core worker with 12 GiB, and with what? Two fleets share the cases, with a profiler on each worker.
+
+The plain job at `e981afc6`, one run of each case. **All 96,349,182 and 119,598,261 answers of the two fleets were right.** Their steady p99s were 87 and 92.
+
+| fleet | case | no rescale | grow | shrink | landed, s |
+| --- | --- | ---: | ---: | ---: | ---: |
+| first | bills | 1,235 | 2,284 | 17,089 | 151; 254 |
+| first | hot | 693 | 193 | 161 | 89; 95 |
+| first | herd | 1,195 | 1,958 | 1,424 | 93; 90 |
+| second | orders | 13,820 | 10,863 | 1,706 | 112; 135 |
+| second | bursts | 7,971 | 5,792 | 15,294 | 134; over 300 |
+| second | public | 11,608 | 4,723 | every process was restarted | 81 |
+
+The second fleet was never sound. One broker lost half of its processor to its host for minutes, and one worker needed 1.7 times its peers' processor for the same work, with no stolen time to show for it.
+
+| seen | done |
+| --- | --- |
+| A slow worker was replaced while the history was being sent. That plan went by the load of the moment, and left two workers with 1.4 shares for good | [A spare gets exactly the leaver's ranges](../decisions/what-a-plan-may-move.md) |
+| On those two, the keys whose read-ahead did not fit half of the cache lost all of it, and missed together at the quarter hour. That is the 13,820 | [Such pages are cut short](../decisions/around-a-miss.md) |
+| In a grow's first seconds it was the old owners that were full, with packing briefs. We had blamed the new ones | [Briefs are cheaper, and ranges change hands in turns](../decisions/moves-in-turns.md) |
+| Under bills every pause of 50 ms halved the copy's pace, so the shrink missed its deadline | [A late copy yields only to events that are 150 ms old](../decisions/steering-a-copy.md) |
+| The 17,089 was one worker whose host or disk took 13 to 28% of its time, with the copy already at its floor | nothing |
+
+The restart came in the middle of the last shrink, as a rehearsal for [the whole fleet](the-fleet-on-separate-machines.md#the-whole-under-faults). The longest wait was 72 s, and the backlog was gone after 140 s.
