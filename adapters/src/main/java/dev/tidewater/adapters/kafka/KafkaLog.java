@@ -292,6 +292,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        io.submit(() -> probes.askWhetherAnnounced(partition, routes.watching(io.onLoop(then))));
+    }
+
+    @Override
     public void exists(Partition partition, Consumer<Result<Boolean>> then) {
         io.submit(() -> probes.ask(partition, routes.watching(io.onLoop(then))));
     }

@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import java.util.function.BiConsumer;
+import java.util.ArrayList;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayDeque;
@@ -23,11 +25,17 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
  * replica alone. For any other, every member must answer. One that Kafka has fenced is no member, and whoever has heard of that
  * has also heard of each partition that it led.
  *
+ * <p>One broker that knows is enough to tell a producer. So when the question is whether a partition has been announced, the last broker is
+ * spared only on the word of Kafka's controller.
+ *
  * <p>The question is a ListOffsets, whose answer, unlike that to Metadata, does not grow with the topic.
  */
 final class PartitionProbes {
     /** In a large cluster the questions are spaced out, to a thousand requests a second. */
     private static final long MILLIS_PER_BROKER = 1;
+
+    /** The last broker has this long, before the controller is troubled. */
+    private static final long LATE_MILLIS = 10;
 
     private static final long SETTINGS_KEPT_MILLIS = 10_000;
 
@@ -41,26 +49,35 @@ final class PartitionProbes {
     private static final class Question {
         final Partition partition;
         final Consumer<Result<Boolean>> then;
-        final Copies copies;
-        final int brokers;
-        int denials;
+        final List<Endpoint> deniers = new ArrayList<>();
+        final BiConsumer<Question, Result<Boolean>> judge;
+        int brokers;
         int failures;
         boolean answered;
 
-        Question(Partition partition, Consumer<Result<Boolean>> then, int brokers, Copies copies) {
+        /** Whether Kafka's controller was asked, and did not say. */
+        boolean askedInVain;
+
+        /** @param judge is given each denial and failure, once that has been counted */
+        Question(Partition partition, Consumer<Result<Boolean>> then, BiConsumer<Question, Result<Boolean>> judge) {
             this.partition = partition;
             this.then = then;
-            this.brokers = brokers;
-            this.copies = copies;
+            this.judge = judge;
         }
 
-        void hear(Result<Boolean> result) {
-            int spared = brokers > 2 && copies.atLeastTwo ? 1 : 0;
-            boolean decides = switch (result) {
-                case Result.Ok<Boolean>(Boolean known) -> known || ++denials >= brokers - spared;
-                case Result.Failed<Boolean> _ -> ++failures > spared;
-            };
-            if (decides && !answered) {
+        void hear(Endpoint broker, Result<Boolean> result) {
+            switch (result) {
+                case Result.Ok<Boolean>(Boolean known) when known -> answer(result);
+                case Result.Ok<Boolean> _ -> deniers.add(broker);
+                case Result.Failed<Boolean> _ -> failures++;
+            }
+            if (!answered) {
+                judge.accept(this, result);
+            }
+        }
+
+        void answer(Result<Boolean> result) {
+            if (!answered) {
                 answered = true;
                 then.accept(result);
             }
@@ -88,16 +105,52 @@ final class PartitionProbes {
 
     void ask(Partition partition, Consumer<Result<Boolean>> then) {
         Copies copies = copiesByTopic.computeIfAbsent(partition.topic(), _ -> new Copies());
+        Question question = new Question(partition, then, (asked, result) -> judgeByCopies(asked, result, copies));
         boolean first = copies.dueMillis == Long.MIN_VALUE;
         if (first) {
             // So that a broker that is silent from the start does not hold up the first question.
-            readSettings(partition.topic(), copies, () -> askInTurn(partition, copies, then));
+            readSettings(partition.topic(), copies, () -> askInTurn(question));
             return;
         }
         if (!copies.asking && timers.nowMillis() >= copies.dueMillis) {
             readSettings(partition.topic(), copies, () -> {});
         }
-        askInTurn(partition, copies, then);
+        askInTurn(question);
+    }
+
+    void askWhetherAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        askInTurn(new Question(partition, then, this::judgeWithTheController));
+    }
+
+    private static void judgeByCopies(Question question, Result<Boolean> latest, Copies copies) {
+        int spared = question.brokers > 2 && copies.atLeastTwo ? 1 : 0;
+        if (latest instanceof Result.Ok ? question.deniers.size() >= question.brokers - spared : question.failures > spared) {
+            question.answer(latest);
+        }
+    }
+
+    private void judgeWithTheController(Question question, Result<Boolean> latest) {
+        int unheard = question.brokers - question.deniers.size();
+        if (unheard == 0 || question.failures > 1 || question.brokers == 1 || question.askedInVain) {
+            question.answer(latest);
+        } else if (unheard == 1 && latest instanceof Result.Ok) {
+            timers.after(LATE_MILLIS, () -> askTheController(question));
+        }
+    }
+
+    private void askTheController(Question question) {
+        if (question.answered) {
+            return;
+        }
+        ControllerCount.ask(connections, question.deniers.getFirst(), question.partition.topic(), count -> {
+            question.askedInVain = count.isEmpty();
+            if (count.isPresent()) {
+                question.answer(Result.ok(count.getAsInt() > question.partition.index()));
+            } else if (question.failures > 0) {
+                question.answer(Answers.unavailable(
+                        "one broker does not answer, nor does Kafka's controller, which answers only with the right Alter on the topic"));
+            }
+        });
     }
 
     private void readSettings(String topic, Copies copies, Runnable then) {
@@ -112,23 +165,23 @@ final class PartitionProbes {
         });
     }
 
-    private void askInTurn(Partition partition, Copies copies, Consumer<Result<Boolean>> then) {
+    private void askInTurn(Question question) {
         long now = timers.nowMillis();
         long waitMillis = Math.max(0, nextMillis - now);
         nextMillis = now + waitMillis + MILLIS_PER_BROKER * brokers.all().size();
         if (waitMillis == 0) {
-            askAll(partition, copies, then);
+            askAll(question);
         } else {
-            timers.after(waitMillis, () -> askAll(partition, copies, then));
+            timers.after(waitMillis, () -> askAll(question));
         }
     }
 
-    private void askAll(Partition partition, Copies copies, Consumer<Result<Boolean>> then) {
+    private void askAll(Question question) {
         List<Endpoint> members = brokers.all();
         if (members.isEmpty()) {
-            then.accept(Answers.unavailable("no broker has listed the cluster's members yet"));
+            question.answer(Answers.unavailable("no broker has listed the cluster's members yet"));
         }
-        Question question = new Question(partition, then, members.size(), copies);
+        question.brokers = members.size();
         for (Endpoint broker : members) {
             Deque<Question> backlog = backlogs.get(broker);
             if (backlog == null) {
@@ -159,7 +212,7 @@ final class PartitionProbes {
             } else {
                 send(broker, next);
             }
-            question.hear(Answers.derive(result, response -> isKnown(question.partition, response)));
+            question.hear(broker, Answers.derive(result, response -> isKnown(question.partition, response)));
         });
     }
 

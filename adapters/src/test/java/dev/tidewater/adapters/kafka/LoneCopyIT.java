@@ -180,7 +180,7 @@ class LoneCopyIT {
         }
     }
 
-    private static <T> Result<T> answerTo(KafkaFixture kafka, Consumer<Consumer<Result<T>>> call) {
+    static <T> Result<T> answerTo(KafkaFixture kafka, Consumer<Consumer<Result<T>>> call) {
         return await().atMost(Duration.ofMinutes(1))
                 .until(
                         () -> kafka.call(call),

@@ -282,6 +282,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+            outer.log().isAnnounced(partition, whileAlive(then));
+        }
+
+        @Override
         public void exists(Partition partition, Consumer<Result<Boolean>> then) {
             outer.log().exists(partition, whileAlive(then));
         }

@@ -47,6 +47,12 @@ public interface TopicAdmin {
      */
     void exists(Partition partition, Consumer<Result<Boolean>> then);
 
+    /**
+     * Whether a producer may have heard of a partition. "No" shows that none had before this call. It is the word of every broker, or of
+     * all but one and of Kafka's controller.
+     */
+    void isAnnounced(Partition partition, Consumer<Result<Boolean>> then);
+
     /** Adds partitions to a topic unless it has this many already. */
     void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then);
 

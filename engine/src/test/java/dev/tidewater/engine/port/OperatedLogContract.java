@@ -93,11 +93,13 @@ public abstract class OperatedLogContract extends LogCalls {
         Partition added = new Partition(first.topic(), 2, first.topicId());
         append(first, "a");
         assertThat(exists(added)).isFalse();
+        assertThat(isAnnounced(added)).isFalse();
 
         operator().addPartitions(first.topic(), 3);
         operator().produce(added, "k", "b");
 
         assertThat(exists(added)).isTrue();
+        assertThat(isAnnounced(added)).isTrue();
         assertThat(describe(first.topic())).isEqualTo(new Log.TopicInfo(first.topicId(), 3));
         assertThat(values(first)).containsExactly("a");
         assertThat(values(added)).containsExactly("b");
@@ -399,6 +401,10 @@ public abstract class OperatedLogContract extends LogCalls {
 
     private Log.TopicInfo describe(String topic) {
         return valueOf(settle(then -> log().describeTopic(topic, then)));
+    }
+
+    private boolean isAnnounced(Partition partition) {
+        return valueOf(settle(then -> log().isAnnounced(partition, then)));
     }
 
     private boolean exists(Partition partition) {

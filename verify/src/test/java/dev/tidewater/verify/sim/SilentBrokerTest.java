@@ -1,5 +1,10 @@
 package dev.tidewater.verify.sim;
 
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Ports;
+import java.util.function.Consumer;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -10,16 +15,19 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A broker that has none of the job's partitions is silent, so only the question that is put to every broker fails. */
+/** A broker that has none of the job's partitions is silent, and Kafka's controller does not speak for it. So only the questions that are put to every broker fail. */
 class SilentBrokerTest extends StagedCounts {
     private static final int PARTITIONS = 2;
 
+    private static final Set<String> TO_EVERY_BROKER = Set.of("exists", "isAnnounced");
+
     private boolean silent;
+    private boolean othersLag;
 
     @BeforeEach
     void start() {
         cluster.kafka().grow(INPUT, PARTITIONS);
-        cluster.tap((_, ports) -> LogTap.around(ports, (method, _) -> !(silent && method.equals("exists"))));
+        cluster.tap((_, ports) -> LogTap.around(asToldByLaggards(ports), (method, _) -> !(silent && TO_EVERY_BROKER.contains(method))));
         startOneWorker();
         silent = true;
     }
@@ -42,10 +50,9 @@ class SilentBrokerTest extends StagedCounts {
     }
 
     @Test
-    void aMisplacedRecordHoldsUpNoOtherKey() {
+    void aMisplacedRecordIsRejectedOnlyOnceTheBrokersAnswer() {
         misplaceARecordInTheFirstPartition();
         countIn(0);
-        List<Long> duringTheSilence = counts();
         assertThat(deadLetters()).as("while the topic may have grown").isZero();
 
         silent = false;
@@ -53,12 +60,45 @@ class SilentBrokerTest extends StagedCounts {
 
         assertRight(1);
         assertThat(deadLetters()).isOne();
-        KnownBug.expectFailure(
-                "SK1", "but was: 0", () -> assertThat(duringTheSilence).hasSize(1));
+    }
+
+    @Test
+    void aRecordThatWasPlacedByANumberWhichOnlyOneBrokerKnowsIsNotRejected() {
+        silent = false;
+        othersLag = true;
+        cluster.kafka().growUnevenly(INPUT, PARTITIONS + 1, 3 * SECONDS);
+        String key = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "k" + i)
+                .filter(it -> scenario.partitionOf(it, PARTITIONS) == 1 && scenario.partitionOf(it, PARTITIONS + 1) == 0)
+                .findFirst()
+                .orElseThrow();
+
+        putInTheFirstPartition(key);
+        othersLag = false;
+        pass(10);
+
+        assertThat(deadLetters()).isZero();
+        assertRight(1);
+    }
+
+    /** All brokers but one deny a new partition, as they may until it has a record. */
+    @SuppressWarnings("unchecked")
+    private Ports asToldByLaggards(Ports ports) {
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (othersLag && method.getName().equals("exists")) {
+                ports.loop().schedule(0, () -> ((Consumer<Result<Boolean>>) arguments[1]).accept(Result.ok(false)));
+                return null;
+            }
+            return method.invoke(ports.log(), arguments);
+        });
     }
 
     private void misplaceARecordInTheFirstPartition() {
-        Entry record = new Entry(Codecs.STRING.encode(keyOf(1)), Codecs.STRING.encode("count"), List.of());
+        putInTheFirstPartition(keyOf(1));
+    }
+
+    private void putInTheFirstPartition(String key) {
+        Entry record = new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode("count"), List.of());
         only(INPUT).produce(List.of(record), world.timeline().wallMillis(), 0);
         pass(1);
     }

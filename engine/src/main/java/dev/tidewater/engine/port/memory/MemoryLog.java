@@ -143,6 +143,11 @@ public class MemoryLog implements Log {
     }
 
     @Override
+    public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        exists(partition, then);
+    }
+
+    @Override
     public void exists(Partition partition, Consumer<Result<Boolean>> then) {
         answer(then, partition.index() < partitionCounts.getOrDefault(partition.topic(), partitionsOfNewTopics));
     }

@@ -61,6 +61,7 @@ public final class PartitionCheck {
     private final LongSupplier latestSerial;
     private final Runnable onAnswer;
     private final Backoff backoff;
+    private final Backoff announcements;
 
     /** What is to run if the next question finds no growth. */
     private List<Runnable> waiting = new ArrayList<>();
@@ -69,7 +70,7 @@ public final class PartitionCheck {
     private Partitioner partitioner = Partitioner.NONE;
     private boolean asking;
     private long confirmedSerial;
-    private long requestedSerial;
+    private boolean askingWhetherAnnounced;
     private boolean looking;
     private long lookedNanos;
     private boolean grown;
@@ -89,6 +90,7 @@ public final class PartitionCheck {
         this.latestSerial = latestSerial;
         this.onAnswer = onAnswer;
         this.backoff = new Backoff(ports.loop());
+        this.announcements = new Backoff(ports.loop());
         this.lookedNanos = ports.loop().nanos() - LOOK_NANOS - LOOK_NANOS_PER_PARTITION * input.topicPartitions();
     }
 
@@ -107,17 +109,34 @@ public final class PartitionCheck {
         return counts.sightings();
     }
 
-    /** Whether the topic was unchanged after this batch was read. If that is not known, it sets about finding out. */
+    /** Whether no producer of this batch can have heard of more partitions. If that is not known, it sets about finding out. */
     public boolean isUnchangedAfter(InputBatch batch) {
-        if (stake != Stake.LATE_RESULTS || batch.serial() <= confirmedSerial) {
+        if (stake == Stake.NOTHING || batch.serial() <= confirmedSerial) {
             return true;
         }
-        if (batch.serial() > requestedSerial) {
-            long serial = latestSerial.getAsLong();
-            requestedSerial = serial;
-            whenUnchanged(() -> confirmedSerial = serial);
+        if (!askingWhetherAnnounced && !grown) {
+            askingWhetherAnnounced = true;
+            ports.loop().schedule(0, this::askWhetherAnnounced);
         }
         return false;
+    }
+
+    /** This can take longer than the other question, so reads do not wait for it. */
+    private void askWhetherAnnounced() {
+        long serial = latestSerial.getAsLong();
+        Partition firstNew = new Partition(input.topic(), input.topicPartitions());
+        long askedNanos = ports.loop().nanos();
+        announcements.<Boolean>persist(then -> ports.log().isAnnounced(firstNew, then), isAnnounced -> {
+            askingWhetherAnnounced = false;
+            boolean isNews = !grown && firstNew.index() == input.topicPartitions();
+            if (isNews && isAnnounced) {
+                onGrown();
+            } else if (isNews) {
+                counts.onCount(firstNew.index(), askedNanos, lookNanos() + LOOK_SLACK_NANOS);
+                confirmedSerial = serial;
+            }
+            onAnswer.run();
+        });
     }
 
     /** If it has, the stage does nothing until the job has followed. */
@@ -134,6 +153,7 @@ public final class PartitionCheck {
             return recreation.or(() -> Optional.of(growth()));
         }
         return backoff.problem()
+                .or(announcements::problem)
                 .map(why -> InputProblem.INPUT_UNAVAILABLE.of(
                         input.topic(),
                         "it waits until the brokers confirm that topic " + input.topic()

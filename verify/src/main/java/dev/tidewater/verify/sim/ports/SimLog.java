@@ -255,6 +255,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        exists(partition, then);
+    }
+
+    @Override
     public void exists(Partition partition, Consumer<Result<Boolean>> then) {
         call(
                 then,
