@@ -121,6 +121,22 @@ class SlowWorkersTest extends StagedFleet {
     }
 
     @Test
+    void aWorkerThatLosesABrokerJustAfterItsStallIsLeftWithinTwoSeconds() {
+        startUnderLoad(3, 1);
+        Runnable wake = cluster.kafka().broker(0).pause();
+        pass(4);
+        wake.run();
+        pass(3);
+        takeLongestWaitMillis();
+
+        SlowMachine.ONE_BROKER_UNREACHABLE.afflict(world, ownerOf(HOT_KEY));
+        pass(8);
+
+        assertThat(takeLongestWaitMillis()).isLessThan(2_000);
+        assertEveryEventIsAnswered();
+    }
+
+    @Test
     void distantBrokersAreNobodysFault() {
         startUnderLoad(1, 1);
         world.weather().slowness().moveBrokersAway(150 * MILLIS);

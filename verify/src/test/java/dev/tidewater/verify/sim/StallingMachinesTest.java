@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.port.Partition;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -148,6 +149,21 @@ class StallingMachinesTest extends StagedFleet {
         pass(6);
         wake.getFirst().run();
         pass(3);
+
+        assertThat(newestTerm()).isEqualTo(3);
+    }
+
+    @Test
+    void aWorkerWhoseAdmissionWaitsForTheControlLogKeepsItsTerm() {
+        startUnderLoad(2, 0);
+        Machine leader = leader();
+        cluster.controllers().stream().filter(other -> !other.equals(leader)).forEach(Machine::retire);
+
+        Runnable thaw = cluster.kafka().stalls().freeze(new Partition(Cluster.TOPICS.control(), 0));
+        cluster.addWorker("newcomer");
+        pass(15);
+        thaw.run();
+        pass(10);
 
         assertThat(newestTerm()).isEqualTo(3);
     }

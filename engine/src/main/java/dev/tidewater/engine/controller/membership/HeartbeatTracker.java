@@ -74,6 +74,9 @@ public final class HeartbeatTracker {
         /** What its events have suffered while it had strikes, in {@linkplain FailoverCost#harmOf failovers}. */
         double harm;
 
+        /** When a checkup last found no broker slow. */
+        long linksWellNanos = Long.MIN_VALUE;
+
         /** The most of their time in which its peers were denied the processor, since it was last well. */
         long peersStolenPercent;
 

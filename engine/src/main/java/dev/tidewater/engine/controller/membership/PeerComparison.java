@@ -29,7 +29,8 @@ final class PeerComparison {
                 || slowTrips(own, moving).findAny().isPresent();
     }
 
-    Optional<Ailment> ailmentOf(Checkup own, boolean moving, List<Checkup> peers) {
+    /** @param linksWellNanos when it last found no broker slow */
+    Optional<Ailment> ailmentOf(Checkup own, boolean moving, long linksWellNanos, List<Checkup> peers) {
         if (lacksProcessor(own, moving) && standsOut(own, peers, Checkup::stolenPercent)) {
             return Optional.of(
                     new Ailment(Ailment.Part.PROCESSOR, "its machine denies it the processor most of the time"));
@@ -38,7 +39,7 @@ final class PeerComparison {
             return Optional.of(new Ailment(Ailment.Part.DISK, "its disk answers late or not at all"));
         }
         return slowTrips(own, moving)
-                .filter(trip -> brokers.millisIfSound(trip.broker())
+                .filter(trip -> brokers.millisIfSound(trip.broker(), linksWellNanos)
                         .filter(millis -> trip.millis() >= TIMES_THE_PEERS * millis)
                         .isPresent())
                 .findFirst()

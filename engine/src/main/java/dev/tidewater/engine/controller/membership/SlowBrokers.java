@@ -21,6 +21,8 @@ import java.util.stream.Collectors;
  * Decides whose fault it is when workers find a broker slow. The other workers are the witnesses, and so is the leader, which times that
  * broker itself. No worker is at fault if the leader finds it slow too, if most workers or several machines do, or if more than a few
  * machines find any broker slow. A crowded network is slow on other links each moment, so complaints count for a while.
+ *
+ * <p>A stall that the leader saw too explains the complaints of its time. Once a worker has been well after it, it excuses that worker no more.
  */
 final class SlowBrokers {
     /** Workers get through to a broker that has recovered one after another, as their connections time out. */
@@ -39,6 +41,7 @@ final class SlowBrokers {
     private final Supplier<List<Checkup>> checkups;
     private final Map<String, Blame> blamed = new TreeMap<>();
     private final Map<Link, Long> slowLinkNanos = new HashMap<>();
+    private final Map<String, Long> stalledNanos = new HashMap<>();
     private Map<String, Long> ownMillis = Map.of();
 
     /** @param checkups gives the latest of each worker */
@@ -61,11 +64,17 @@ final class SlowBrokers {
         });
     }
 
-    /** Takes the word of a worker that has failed more than one checkup. */
-    void onComplaint(Member witness, Checkup checkup) {
+    /**
+     * Takes the word of a worker that has failed more than one checkup.
+     *
+     * @param wellNanos when it last found no broker slow
+     */
+    void onComplaint(Member witness, Checkup checkup, long wellNanos) {
         long now = context.nanos();
         String machine = witness.admission().info().host().orElse(witness.id());
-        checkup.slowBrokers().forEach(trip -> slowLinkNanos.put(new Link(machine, trip.broker()), now));
+        checkup.slowBrokers().stream()
+                .filter(trip -> wellNanos >= stalledNanos.getOrDefault(trip.broker(), Long.MIN_VALUE))
+                .forEach(trip -> slowLinkNanos.put(new Link(machine, trip.broker()), now));
         checkup.slowBrokers().stream()
                 .map(RoundTrip::broker)
                 .filter(this::hasWitnesses)
@@ -73,9 +82,19 @@ final class SlowBrokers {
     }
 
     /** How long the leader takes to reach a broker, if it has just done so and the broker is not to blame. */
-    Optional<Long> millisIfSound(String broker) {
+    Optional<Long> millisIfSound(String broker, long wellNanos) {
         return Optional.ofNullable(ownMillis.get(broker))
-                .filter(millis -> millis < RoundTrip.SLOW_MILLIS && !blamed.containsKey(broker));
+                .filter(millis -> millis < RoundTrip.SLOW_MILLIS && !isToBlame(broker, wellNanos));
+    }
+
+    private boolean isToBlame(String broker, long wellNanos) {
+        Blame blame = blamed.get(broker);
+        if (blame == null) {
+            return false;
+        }
+        boolean isOnlyForAStall =
+                blame.lastNanos() - context.failureTimeoutNanos() < stalledNanos.getOrDefault(broker, Long.MIN_VALUE);
+        return !isOnlyForAStall || wellNanos <= blame.lastNanos();
     }
 
     /** Names those that have been slow for a while, to a worker whose events suffer. */
@@ -102,7 +121,12 @@ final class SlowBrokers {
         long oldestNanos = context.nanos() - TIMEOUTS_OF_BLAME * context.failureTimeoutNanos();
         blamed.values().removeIf(blame -> blame.lastNanos() < oldestNanos);
         slowLinkNanos.values().removeIf(nanos -> nanos < oldestNanos);
+        stalledNanos.values().removeIf(nanos -> nanos < oldestNanos);
         complaints.forEach((broker, count) -> {
+            if (ownMillis.getOrDefault(broker, 0L) >= context.settings().failureTimeout().toMillis()) {
+                stalledNanos.put(broker, context.nanos());
+                slowLinkNanos.keySet().removeIf(link -> link.broker().equals(broker));
+            }
             if (ownMillis.getOrDefault(broker, 0L) >= RoundTrip.SLOW_MILLIS || (count > 1 && 2 * count > workers)) {
                 blame(broker);
             }

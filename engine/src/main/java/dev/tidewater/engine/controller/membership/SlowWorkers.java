@@ -135,7 +135,7 @@ final class SlowWorkers {
                 checkupOf(member)
                         .filter(this::isWorthNaming)
                         .flatMap(checkup -> roster.of(member.term()).strikes == STRIKES_THAT_LAST
-                                ? comparison.ailmentOf(checkup, isMoving(member), List.of())
+                                ? ailmentOf(member, checkup, List.of())
                                 : processors.ailmentOf(member.term()))
                         .ifPresent(ailment -> problems.add(WorkerProblem.WORKER_SLOW.of(
                                 id, id + " is slow, since " + ailment.words() + "; mend or replace its machine")));
@@ -161,10 +161,10 @@ final class SlowWorkers {
         } else if (checkup.waitMillis() < lateMillis() && presence.strikes == 0) {
             presence.peersStolenPercent = 0;
         }
-        if (presence.strikes > 1
-                && !presence.onProbation
-                && !checkup.slowBrokers().isEmpty()) {
-            brokers.onComplaint(member, checkup);
+        if (checkup.slowBrokers().isEmpty()) {
+            presence.linksWellNanos = context.nanos();
+        } else if (presence.strikes > 1 && !presence.onProbation) {
+            brokers.onComplaint(member, checkup, presence.linksWellNanos);
         }
         // Asked from the first strike on, since the answer takes a request to the store.
         boolean canFailOver = fails
@@ -172,7 +172,7 @@ final class SlowWorkers {
                 && !report.outputRefused()
                 && !roster.hasStoreBacklog(member.term());
         Optional<Ailment> ailment = fails && presence.strikes >= STRIKES_TO_ACT && (presence.onProbation || hasRoom())
-                ? comparison.ailmentOf(checkup, isMoving(member), peersOf(member))
+                ? ailmentOf(member, checkup, peersOf(member))
                 : Optional.empty();
         probation.onCheckup(member.id(), ailment.isEmpty(), context.nanos());
         if (ailment.isEmpty()) {
@@ -192,6 +192,10 @@ final class SlowWorkers {
         } else if (member.role() == Role.ACTIVE && canFailOver && wouldGain(member, checkup, ailment.get())) {
             leave(member, checkup, ailment.get());
         }
+    }
+
+    private Optional<Ailment> ailmentOf(Member member, Checkup checkup, List<Checkup> peers) {
+        return comparison.ailmentOf(checkup, isMoving(member), roster.of(member.term()).linksWellNanos, peers);
     }
 
     private boolean hasRoom() {
