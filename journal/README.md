@@ -453,6 +453,8 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [ST1](bugs/bug-ST1-offsets-from-a-spreadsheet.md). A spreadsheet's offsets were misread
 - [ST2](bugs/bug-ST2-wrong-counts-on-a-mirror.md). Two ways to wrong counts on a mirror
 - [ST3](bugs/bug-ST3-settings-that-kafka-never-got.md). Settings of `--kafka-config` that had no effect
+- [SK1](bugs/bug-SK1-misplaced-record-waits-for-a-silent-broker.md). A misplaced record holds up its range while an unrelated broker is silent
+- [SK3](bugs/bug-SK3-sound-record-rejected-on-the-word-of-laggards.md). A sound record could be rejected when only one broker knew of a growth
 
 **A limit that the guarantees state**
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
@@ -462,7 +464,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and at 2 TB
 - [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
-- [SK1](bugs/bug-SK1-misplaced-record-waits-for-a-silent-broker.md). A misplaced record holds up its range while an unrelated broker is silent
 - [SK2](bugs/bug-SK2-machine-that-stays-off-after-two-elections.md). After two elections, the failover of a machine that stays off waits though nothing was lost
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K67](bugs/bug-K67-checkers-that-excuse-too-much.md). Checkers that excuse more than the fault explains

@@ -1,13 +1,13 @@
 # SK1. A misplaced record holds up its range while an unrelated broker is silent
 
-**Open.** Rank 3, outage. A record in the wrong partition holds up its range while a broker is silent, even one that has nothing of that input. That lasts until Kafka fences the broker. It needs an input with one replica or `min.insync.replicas=1`, a cluster of two brokers, or two silent brokers. Give inputs three replicas and `min.insync.replicas=2`, and mend producers that misplace records.
+**Fixed**, for one silent broker and a job that has the right `Alter` on its input. Rank 3, outage.
 
 ## How it showed
 In [the benchmark of sick machines](../../bench/sick/README.md#figures), a broker that has only one output partition is frozen. In some runs, partitions that had nothing to do with it waited for seconds. Every answer was right.
 
 ## Cause
 A record that seems misplaced may be a sound record of a topic that has just grown. So `RangeProcessor` rejects it only once `PartitionCheck` has heard that the topic has no further partition. A range keeps its order, so all its later records wait too.
-`PartitionProbes` puts that question to every broker. It does without one answer only if there are three brokers or more, and the input acknowledges nothing on one replica ([K28](bug-K28-growth-known-to-one-broker.md)).
+`PartitionProbes` put that question to every broker. It did without one answer only if there were three brokers or more, and the input acknowledged nothing on one replica ([K28](bug-K28-growth-known-to-one-broker.md)).
 
 The benchmark has two brokers and an input with one replica, and its load misplaces a record every few seconds. One that comes in the 3 s before Kafka fences the frozen broker waits for the rest of that time. With Kafka's own default the time is 9 s.
 The seeded simulator could not show this, since it answers the question as one call, and not broker by broker.
@@ -27,16 +27,22 @@ The load was changed for that run, to note when it misplaced a record, and to mi
 
 So each long wait ended about 3 s after the freeze. The troubles with a move or a kill were not run in this way.
 
-## Design for a fix
-Asking fewer brokers is not safe. A producer may have learnt the new number from the very broker that is now silent, and its sound records would become dead letters.
+## Fix
+Asking fewer brokers is not safe, and the old rule [already asked too few](bug-SK3-sound-record-rejected-on-the-word-of-laggards.md). So when all brokers but one have denied the partition, and the last is 10 ms late,
+`ControllerCount` asks Kafka's controller. It decides the number of partitions, so no producer can know a higher one.
 
-1. **Ask Kafka's controller too.** It decides the number of partitions, so no producer can know a higher one. A `CreatePartitions` that only validates, for one partition more, succeeds only if the topic has not grown.
-   `PartitionProbes` would send that through a sound broker when one answer is late, and take the first proof. Stages with event time would gain as well.
-   It needs the right `Alter` on the input, and a test on real brokers that a deposed controller gives no such answer. Without the right, the wait stays.
-2. **Or set the record aside.** The range would commit its offset as undecided, go on, and hold back only later records of that key. That needs no right, but changes commits, checkpoints and the start of a growth, so it needs a model and a feature level.
+| option | verdict |
+| --- | --- |
+| Set the record aside, and hold back only later records of its key. | It needs no right, but changes commits, checkpoints and the start of a growth. Not built. |
+| Change a setting of the job's own topic, and wait until a broker shows it. | That broker then has all earlier news. But 320 workers would write to Kafka's metadata many times a second. Not built. |
+| A `CreatePartitions` for one partition more, which only validates. | A service that ignored that flag would grow somebody's topic. Not built. |
+| **A `CreatePartitions` for one partition in all.** | It can change nothing, and the refusal names the number. That means reading a message, so any other wording counts as no answer. |
 
-The first is much the smaller. Neither has been built.
+Kafka's controller answers such a request from memory, but only once its last write is committed. It writes an empty record every 500 ms, and no other is elected until 2 s after it was last heard.
+So a deposed controller says nothing. That is [an assumption](../../docs/assumptions.md#topics), and `verify/model/denials.pml` shows that it is needed.
+
+**What is left.** Without the right, with two silent brokers, or if the silent one is the controller, the range waits until Kafka has fenced them or elected another.
 
 ## Test
-`SilentBrokerTest` fails only that question. `aMisplacedRecordHoldsUpNoOtherKey` is expected to fail, and checks that all is right once the brokers answer.
-Its neighbours show that another kind of bad record costs no wait, and that other partitions go on.
+`AnnouncedPartitionsIT` freezes one of three real brokers, which Kafka does not fence, and gets its answer. With the quorum gone too it gets none.
+`SilentBrokerTest` shows that with no answer the record waits, and other partitions go on. The seeded simulator answers the question as one call.

@@ -6,9 +6,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Codecs**
 - The keys of outputs and of undeclared maps are not checked for getters with no fixed order.
 
-**Inputs**
-- With three brokers or more, a record is rejected as misplaced once all but one have denied a growth. A producer that has the new number from that one broker, while all the others lag, could have a sound record in an old partition rejected.
-
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 - The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.

@@ -104,15 +104,15 @@ class StallingMachinesTest extends StagedFleet {
 
     @Test
     void theTermsOfARestartedFleetAreNotWaitedForLikeThoseOfAStalledOne() {
-        startUnderLoad(6, 58);
+        startUnderLoad(64, 0);
         List<Machine> all = cluster.machines();
         all.forEach(Machine::kill);
         pass(1);
 
         all.forEach(cluster::boot);
-        pass(15);
+        pass(9);
 
-        assertThat(takeLongestWaitMillis()).isLessThan(9_000);
+        assertThat(takeLongestWaitMillis()).isLessThan(8_000);
         assertEveryEventIsAnswered();
     }
 

@@ -90,6 +90,13 @@ public final class Admissions {
         return Optional.empty();
     }
 
+    /** Whether a join asks for a new term in place of that one, under its id or at its address. */
+    static boolean wouldReplace(Message.Join join, Admission earlier) {
+        boolean isItsWorker = join.info().id().equals(earlier.info().id())
+                || join.info().address().equals(earlier.info().address());
+        return isItsWorker && join.nonce() != earlier.nonce();
+    }
+
     /** Whether a worker is there to take over from the term that has its id. */
     boolean isAnyoneWaiting() {
         return !waitingIds().isEmpty() || vetting.isAnyoneWaiting();

@@ -74,8 +74,7 @@ public final class FailureDetector {
     /** A join can be late, so it ends no term by itself. The term must still fall silent. */
     public void onJoin(Message.Join join) {
         for (Member member : context.state().members()) {
-            if (member.address().equals(join.info().address())
-                    && member.admission().nonce() != join.nonce()) {
+            if (Admissions.wouldReplace(join, member.admission())) {
                 roster.of(member.term()).abandoned = true;
             }
         }

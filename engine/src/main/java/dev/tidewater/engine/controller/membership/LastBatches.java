@@ -56,9 +56,7 @@ final class LastBatches {
     }
 
     void onJoin(Message.Join join) {
-        boolean isItsWorker = join.info().id().equals(admission.info().id())
-                || join.info().address().equals(address());
-        if (isItsWorker && join.nonce() != admission.nonce()) {
+        if (Admissions.wouldReplace(join, admission)) {
             endIn(join.rejoins() ? AFTER_GIVING_UP_NANOS : 0);
         }
     }
