@@ -41,7 +41,8 @@ final class ControllerCount {
         }
         return response.data().results().stream()
                 .filter(topic -> topic.errorCode() == Errors.INVALID_PARTITIONS.code())
-                .flatMap(topic -> REFUSAL.matcher(String.valueOf(topic.errorMessage())).results())
+                .flatMap(topic ->
+                        REFUSAL.matcher(String.valueOf(topic.errorMessage())).results())
                 .mapToInt(match -> Integer.parseInt(match.group(1)))
                 .findFirst();
     }

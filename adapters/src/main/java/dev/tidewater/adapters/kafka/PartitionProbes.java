@@ -1,15 +1,15 @@
 package dev.tidewater.adapters.kafka;
 
-import java.util.function.BiConsumer;
-import java.util.ArrayList;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -124,7 +124,9 @@ final class PartitionProbes {
 
     private static void judgeByCopies(Question question, Result<Boolean> latest, Copies copies) {
         int spared = question.brokers > 2 && copies.atLeastTwo ? 1 : 0;
-        if (latest instanceof Result.Ok ? question.deniers.size() >= question.brokers - spared : question.failures > spared) {
+        if (latest instanceof Result.Ok
+                ? question.deniers.size() >= question.brokers - spared
+                : question.failures > spared) {
             question.answer(latest);
         }
     }
@@ -147,8 +149,9 @@ final class PartitionProbes {
             if (count.isPresent()) {
                 question.answer(Result.ok(count.getAsInt() > question.partition.index()));
             } else if (question.failures > 0) {
-                question.answer(Answers.unavailable(
-                        "one broker does not answer, nor does Kafka's controller, which answers only with the right Alter on the topic"));
+                question.answer(
+                        Answers.unavailable(
+                                "one broker does not answer, nor does Kafka's controller, which answers only with the right Alter on the topic"));
             }
         });
     }

@@ -1,16 +1,15 @@
 package dev.tidewater.verify.sim;
 
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Ports;
-import java.util.function.Consumer;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +26,8 @@ class SilentBrokerTest extends StagedCounts {
     @BeforeEach
     void start() {
         cluster.kafka().grow(INPUT, PARTITIONS);
-        cluster.tap((_, ports) -> LogTap.around(asToldByLaggards(ports), (method, _) -> !(silent && TO_EVERY_BROKER.contains(method))));
+        cluster.tap((_, ports) ->
+                LogTap.around(asToldByLaggards(ports), (method, _) -> !(silent && TO_EVERY_BROKER.contains(method))));
         startOneWorker();
         silent = true;
     }
@@ -69,7 +69,8 @@ class SilentBrokerTest extends StagedCounts {
         cluster.kafka().growUnevenly(INPUT, PARTITIONS + 1, 3 * SECONDS);
         String key = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "k" + i)
-                .filter(it -> scenario.partitionOf(it, PARTITIONS) == 1 && scenario.partitionOf(it, PARTITIONS + 1) == 0)
+                .filter(it ->
+                        scenario.partitionOf(it, PARTITIONS) == 1 && scenario.partitionOf(it, PARTITIONS + 1) == 0)
                 .findFirst()
                 .orElseThrow();
 

@@ -1,9 +1,9 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.port.Partition;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;

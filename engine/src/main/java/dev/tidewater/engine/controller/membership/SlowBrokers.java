@@ -123,7 +123,8 @@ final class SlowBrokers {
         slowLinkNanos.values().removeIf(nanos -> nanos < oldestNanos);
         stalledNanos.values().removeIf(nanos -> nanos < oldestNanos);
         complaints.forEach((broker, count) -> {
-            if (ownMillis.getOrDefault(broker, 0L) >= context.settings().failureTimeout().toMillis()) {
+            if (ownMillis.getOrDefault(broker, 0L)
+                    >= context.settings().failureTimeout().toMillis()) {
                 stalledNanos.put(broker, context.nanos());
                 slowLinkNanos.keySet().removeIf(link -> link.broker().equals(broker));
             }
