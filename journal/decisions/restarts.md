@@ -46,3 +46,17 @@ The restart's one plan gave 29 of 32 partitions back to their owners. It moved 1
 
 `ManyReturnsTest` shows the first two: half a partition and a third of one ended away from their owners, and now nothing does.
 The tenth worker to come back was left as a spare. Its ranges may have landed by then, but the workers' logs were not kept.
+
+## A third of the fleet, and then all
+In a tenth of the fleet, ten workers failed in four plans and came back in nine. We then staged the whole in the simulator, with 320 workers and ten spares.
+A broker was lost and 106 workers were killed within a second. After 20 s they came back within seven. Then every process was restarted.
+
+| | one plan at each tick | with `PlanSpacing` |
+| --- | --- | --- |
+| plans of the failover | 22 | 7 |
+| plans of the return | 56 | 12 |
+
+Waiting for a quiet moment, as joins do, would delay the plan for a single worker too, so it was not built. With spacing, the last ranges of such a failure wait up to 0.5 s longer for an owner.
+
+The tenth's log also showed the old terms of a whole restart being fenced sixteen at a time, 1.5 s apart, since `MassSilence` took them for stalled. That would be 9 s at 320 workers.
+A term whose worker has asked to join again now gets no such patience. In the simulator all 330 were fenced within 3 s of the new leader's start.

@@ -67,6 +67,6 @@ Only a process that asks to join again is blamed, so kills and restarts cost wha
   The simulator has no sockets and could not see that. `KafkaLogIT` does now.
 
 ## What it misses
-A worker that loses a broker within 12 s of that broker's own trouble is not blamed until those are over. In one run that cost 10.8 s.
+A worker that loses a broker within 12 s of that broker's being slow is not blamed until those are over. After a full stall that cost 10.8 s, so such a stall now excuses only workers that have not been well since. It then cost 1.2 s.
 While most peers' events are late too, nobody is left, even a machine that really is slow.
 [The measurements](../../bench/sick/README.md#figures) are with the benchmark.
