@@ -11,6 +11,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.migration.MigrationThrottle;
 import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.task.RangeTask;
 import java.time.Duration;
@@ -32,6 +33,9 @@ final class WorkingSetSaver {
     private static final int BYTES_PER_STEP = 128 << 10;
     private static final Duration PAUSE = Duration.ofMillis(10);
 
+    /** A step takes some milliseconds, which at the usual pause is a fifth of the loop. A busy worker must still save in the end. */
+    private static final Duration PAUSE_WHEN_BUSY = Duration.ofMillis(100);
+
     /** The file is worth having only if the entries are this many times as large. */
     private static final int MIN_SAVING = 3;
 
@@ -44,20 +48,25 @@ final class WorkingSetSaver {
     private final Loop loop;
     private final Settings settings;
     private final Committer committer;
+    private final MigrationThrottle pacer;
     private final Map<Epoch, RangeTask> ranges;
     private final Map<Epoch, Last> last = new HashMap<>();
     private final Map<Epoch, Long> dueNanos = new HashMap<>();
     private boolean saving;
+    private boolean wasMoving;
 
-    WorkingSetSaver(Loop loop, Settings settings, Committer committer, Map<Epoch, RangeTask> ranges) {
+    WorkingSetSaver(
+            Loop loop, Settings settings, Committer committer, MigrationThrottle pacer, Map<Epoch, RangeTask> ranges) {
         this.loop = loop;
         this.settings = settings;
         this.committer = committer;
+        this.pacer = pacer;
         this.ranges = ranges;
     }
 
     /** @param isMoving whether this worker sends or receives state, and so has no time to spare */
     void tick(boolean isMoving) {
+        wasMoving = isMoving;
         last.keySet().retainAll(ranges.keySet());
         dueNanos.keySet().retainAll(ranges.keySet());
         for (RangeTask range : ranges.values()) {
@@ -119,7 +128,9 @@ final class WorkingSetSaver {
             ByteWriter section = new ByteWriter(BYTES_PER_STEP);
             keys.forEach(key -> WorkingSetFile.write(section, key));
             sections.add(section.toArray());
-            loop.schedule(PAUSE, () -> copy(range, state, next, sections, bytes + section.size()));
+            loop.schedule(
+                    pacer.hasTimeToSpare() && !wasMoving ? PAUSE : PAUSE_WHEN_BUSY,
+                    () -> copy(range, state, next, sections, bytes + section.size()));
         }
     }
 

@@ -8,6 +8,7 @@ import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
+import dev.tidewater.verify.sim.world.MoveSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
@@ -72,6 +73,14 @@ class SimulationTest {
                 .isEmpty();
         assertThat(List.of(PartSituation.values()))
                 .allMatch(situation -> campaign.coverage().count(situation) > 0);
+    }
+
+    @Test
+    void ownersThatWorkOnUntilTheirTurnsKeepEveryPromise() {
+        Campaign campaign = Campaign.run(SimulatedJob.TURNS, 1, 40, CORES, _ -> {});
+
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(campaign.coverage().count(MoveSituation.TURN_AWAITED)).isGreaterThan(5);
     }
 
     @Test
