@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
@@ -103,15 +104,15 @@ class StallingMachinesTest extends StagedFleet {
 
     @Test
     void theTermsOfARestartedFleetAreNotWaitedForLikeThoseOfAStalledOne() {
-        startUnderLoad(6, 58);
+        startUnderLoad(64, 0);
         List<Machine> all = cluster.machines();
         all.forEach(Machine::kill);
         pass(1);
 
         all.forEach(cluster::boot);
-        pass(15);
+        pass(9);
 
-        assertThat(takeLongestWaitMillis()).isLessThan(9_000);
+        assertThat(takeLongestWaitMillis()).isLessThan(8_000);
         assertEveryEventIsAnswered();
     }
 
@@ -148,6 +149,21 @@ class StallingMachinesTest extends StagedFleet {
         pass(6);
         wake.getFirst().run();
         pass(3);
+
+        assertThat(newestTerm()).isEqualTo(3);
+    }
+
+    @Test
+    void aWorkerWhoseAdmissionWaitsForTheControlLogKeepsItsTerm() {
+        startUnderLoad(2, 0);
+        Machine leader = leader();
+        cluster.controllers().stream().filter(other -> !other.equals(leader)).forEach(Machine::retire);
+
+        Runnable thaw = cluster.kafka().stalls().freeze(new Partition(Cluster.TOPICS.control(), 0));
+        cluster.addWorker("newcomer");
+        pass(15);
+        thaw.run();
+        pass(10);
 
         assertThat(newestTerm()).isEqualTo(3);
     }
