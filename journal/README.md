@@ -32,6 +32,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [A failover with the working set in the store](decisions/failover-from-the-store.md)
 - [Large keys](decisions/large-keys.md)
 - [Checking a restore](decisions/checking-a-restore.md)
+- [Workers rewrite a savepoint for other partitions](decisions/shared-rewrites.md)
 - [Incremental savepoints](decisions/incremental-savepoints.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
 - [Small files, purged where the dead bytes are](decisions/small-files.md)

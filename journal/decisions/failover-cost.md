@@ -13,6 +13,9 @@ The figures run from the first fence until the last term has ended, on real proc
 | Put the questions for one broker into one request. | The eight workers take 4.9 s, in one run with the job pinned to feature level 0. |
 | Also ask only the term's [scope](../../docs/protocol/lost-tails.md). | They take 1.7 s in each of two runs. The target was 3 s. |
 
+At `6cb810ac` the eight took 3.2 s in one run, with every answer right. The broker and all nodes had been restarted, and the eight new JVMs were starting on the same four cores meanwhile.
+We did not find out how much of the difference from 1.7 s is the machine's.
+
 A plain kill's ranges still wait 0.45 s at 5,000 events/s, and 0.69 and 0.91 s at 45,000. The target is 0.4 s, and most of the wait is now the successor's start.
 
 ## Where a scope is kept

@@ -27,3 +27,28 @@ The state is smaller and deeper than in the first measurement, and the old build
 
 The wrong guess was that round trips were the whole problem. Once they overlap, the processor is the limit: a small read costs about 1 ms of it in a client that is still being compiled, and a megabyte of download 1.5 ms.
 A bill needs nine reads. The first second goes on the journal and the working set, and the bills that have queued by then take as long again. The next things to try are a cheaper client for ranged reads, and a longer warm-up of this one.
+
+## A cheaper read, and its priority
+**Small reads now bypass the SDK's pipeline.** Each object's request is presigned once a minute, and sent by the SDK's HTTP client with any range. After any failure the usual client reads for 2 s, so retries and messages are as they were.
+A new JVM read 8 KiB at a time on 100 threads. These are its milliseconds of processor time for each read, with the compiler's, in one run each:
+
+| | the first 300 | the next 2,000 | 2,000 more |
+| --- | ---: | ---: | ---: |
+| the SDK's client | 18.2 | 5.1 | 2.6 |
+| presigned | 4.5 | 1.6 | 1.1 |
+
+`bench upkeep --steps kill,kill --meters 30000 --aged-days 2 --rate 7500` then had longest waits of 14.3 and 12.9 s, against 18.6 and 14.3 s without it. Those kills came within a minute of the first live event,
+so probably before any working set of that traffic was saved. Nearly every event missed, the S3 server and the load took half the cores, and the worker ended up waiting for the whole copy.
+
+**A quarter of the threads that read for events now have normal priority.** All had a low one, so that they could not starve the loop, but on full cores they then got 4% of their runnable time.
+Their requests follow their priority. Before, a large read had the priority of whichever thread had happened to start the pool's thread. This change was not measured by itself.
+
+With both, [at 10 GB](../../docs/scale.md#one-workers-share) the longest wait is 6.9 s, so **the target is still missed**. The new owner's log gives the parts:
+
+| s after its epochs began | |
+| --- | --- |
+| 0 to 1 | it waits for state with no miss yet, presumably for the journal, and copies nothing |
+| 1 to 3 | misses wait for the working set, which comes at only 4 MiB/s |
+| 3 to 20 | it does about as many events as arrive, with an engine thread that is never idle and gets 45% of a core |
+
+Bills then make only 300 reads a second. So the next thing to try is not a cheaper read, but an earlier and faster copy of the working set.

@@ -35,7 +35,19 @@ Limiting depth alone was a mistake for small ranges. After many splits and joins
 
 `AgingRange` runs the real compactor on real files at a five-hundredth of the size, with late readings, for 125 days. The disk held 1.16 times the live bytes on average, with 11.6 layers and
 8.7 bytes written for each new one. That count includes each flush's keys, which the model leaves out. At 24% its peak was 1.42, counting the pieces being written, so the threshold became 22%, and `CompactorTest` holds the peak under 1.4.
-A turnover on real processes has not been run since this change. These runs were also made while depth 14 still began at 128 MB, which does not affect a range of their size.
+These runs were made while depth 14 still began at 128 MB, which does not affect a range of their size.
+
+## On real processes
+One worker had one range of 20,000 imported meters, and a directory as its store. Every 9 s each meter got its next day as one profile, for 42 days. Live state is taken to be the import's 949 MB.
+Tests shared the four cores, and answers were not checked.
+
+| times live state | at the end of days 3 to 42, on average | just before a purge | just after | peak, in samples 0.2 s apart |
+| --- | ---: | ---: | ---: | ---: |
+| disk | 1.36 | 1.25 to 1.34 | 1.13 to 1.22 | 1.86 |
+| store | 1.38 | 1.29 to 1.39 | 1.15 to 1.25 | 1.88 |
+
+**The peak misses 1.4**, which the simulated range had kept. Here a purge lasted three or more of those fast days, and the files that it was writing were up to half of so small a state.
+We expect both to shrink with real days and 10 GB, but have not shown that.
 
 ## What a lineage costs to say
 An aged range has about 12 files for each live GB. As numbered fields a file takes about 85 bytes, and in `PackedLayers` about 22. The figures below are calculated from those.

@@ -6,16 +6,21 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.SstViews;
 import dev.tidewater.engine.storage.sst.WorkingSetScan;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fills the cache from the saved working set, when no earlier owner sends its own in good time. It starts once the few small runs
  * that this takes are on the disk. It is only a help, so it ends at the first failure.
  */
 final class WorkingSetRestore {
+    private static final Logger LOG = LoggerFactory.getLogger(WorkingSetRestore.class);
+
     /** A scan is worth its time only if the runs that it reads are at most this many times the working set. */
     private static final int MAX_READ_FACTOR = 4;
 
@@ -63,6 +68,8 @@ final class WorkingSetRestore {
         List<SstView> layers = awaitedLayers();
         if (!layers.isEmpty() && lineage.isReadable() && layers.stream().allMatch(facilities.shelf()::isInPlace)) {
             phase = Phase.SCANNING;
+            LOG.info(
+                    "A range fills its cache from its saved working set, reading {} KiB", SstViews.bytes(layers) >> 10);
             layers.forEach(layer -> facilities.shelf().hold(layer.run().name()));
             readNext(facilities.shelf().files().scanWorkingSet(layers), layers);
         }
