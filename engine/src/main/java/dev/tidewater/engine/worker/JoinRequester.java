@@ -38,7 +38,7 @@ final class JoinRequester implements RpcEndpoint.Handler {
     private final Outcome outcome;
     private Message.Join join;
     private long nextTrialNanos;
-    private int failedTrials;
+    private int soundAtLastFailure = -1;
     private boolean over;
 
     JoinRequester(
@@ -110,13 +110,26 @@ final class JoinRequester implements RpcEndpoint.Handler {
         }
     }
 
-    /** One failure says little, since the samples may have become garbage. */
     private void onTried(Result<Optional<String>> result) {
         join = switch (result) {
             case Result.Ok<Optional<String>>(Optional<String> obstacle) -> join.afterTrial(obstacle);
-            case Result.Failed<Optional<String>> failed ->
-                ++failedTrials > 1 ? join.unableToRead(failed.detail()) : join;
+            case Result.Failed<Optional<String>> failed -> afterFailure(failed);
         };
+    }
+
+    /**
+     * Nothing keeps the samples from the collector, so it goes on at once with fresh ones. Only runs that fail twice, with no sample read in
+     * between, are worth a report and a pause.
+     */
+    private Message.Join afterFailure(Result.Failed<Optional<String>> failed) {
+        if (failed.fault() != Result.Fault.TRIMMED) {
+            if (soundAtLastFailure == tried.soundRanges()) {
+                return join.unableToRead(failed.detail());
+            }
+            soundAtLastFailure = tried.soundRanges();
+        }
+        nextTrialNanos = loop.nanos();
+        return join;
     }
 
     /** Another is begun only when this one is stuck, since they would slow each other down. */

@@ -38,6 +38,10 @@ final class StateCompatibilityProbe {
         private final Set<Range> ranges = new HashSet<>();
         private final Set<Integer> stages = new HashSet<>();
 
+        int soundRanges() {
+            return ranges.size();
+        }
+
         private boolean covers(Message.Sample sample) {
             return stages.contains(sample.stage())
                     || ranges.contains(sample.checkpoint().range());
@@ -71,7 +75,7 @@ final class StateCompatibilityProbe {
     }
 
     /**
-     * Answers with what could not be decoded; or fails, if a run could not be read, as when it has become garbage or is damaged.
+     * Answers with what could not be decoded; or fails, if a span has been trimmed, or a run has become garbage or is damaged.
      *
      * @param onProgress runs as each sample is begun
      */
@@ -125,7 +129,7 @@ final class StateCompatibilityProbe {
         if (sample.spans().isEmpty()) {
             decode.accept(List.of());
         } else {
-            replay.read(sample.spans().getLast(), decode);
+            replay.read(sample.spans().getLast(), decode, () -> then.accept(Result.failed(Result.Fault.TRIMMED, "the journal no longer has the sample of " + sample.range())));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -97,6 +98,27 @@ class CollectionRacesTest {
         keepBusy(120);
 
         assertThat(hasJoined()).as("while the job is busy").isTrue();
+    }
+
+    @Test
+    void aWorkerWithNewCodeGoesOnAtOnceWhenItsSampleHasBeenTrimmed() {
+        AtomicInteger lostRaces = new AtomicInteger();
+        cluster.deploy(
+                () -> new Cluster.Build(cluster.job(), "newer", Assertions::fail), (_, why) -> Assertions.fail(why));
+        cluster.tap((_, ports) -> LogTap.through(ports, (_, method, arguments) -> {
+            if (method.getName().equals("read") && lostRaces.get() < 3) {
+                lostRaces.incrementAndGet();
+                // Every journal has been trimmed past this offset.
+                arguments[1] = 0L;
+            }
+            return call(ports.log(), method, arguments);
+        }));
+        var _ = cluster.addWorker("newer");
+
+        keepBusy((int) scenario.settings().failureTimeout().multipliedBy(4).toSeconds());
+
+        assertThat(hasJoined()).as("before its first attempt would count as stuck").isTrue();
+        assertThat(lostRaces).hasValue(3);
     }
 
     @Test

@@ -65,7 +65,12 @@ public final class JournalReplay {
 
     /** Answers with the span's sections, oldest first; or never, if the span is garbage and the asker out of date. */
     public void read(Span span, Consumer<List<byte[]>> then) {
-        read(span, null, () -> true, then, () -> {});
+        read(span, then, () -> {});
+    }
+
+    /** The same, but it says if the span has been trimmed. */
+    public void read(Span span, Consumer<List<byte[]>> then, Runnable ifGone) {
+        read(span, null, () -> true, then, ifGone);
     }
 
     /** The same, within a budget. Once the account is closed or the span is not wanted, there may be no answer. It says if the span has been trimmed. */
