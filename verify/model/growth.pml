@@ -7,6 +7,7 @@ mtype = {
     endAfterRead,          // without it: inOrder
     confirmedEnds,         // without it: inOrder
     checkOlderPlacements,  // without it: inOrder
+    endsAfterTheWord,      // without it: inOrder
     askBeforeComeback,     // without it: inOrder
     startWhereStopped,     // without it: exactlyOnce
     commitEverySource,     // without it: exactlyOnce
@@ -24,6 +25,9 @@ bool inOrder = true, exactlyOnce = true, marksHold = true, finishes = true;
 
 // The key's partition by each number that the topic has, which number that is now, and which the job reads by.
 byte place[3], grown, followed;
+
+// An operator has said that no producer uses a lower number than this generation's.
+byte usedByAll;
 
 byte log[3 * EVENTS], length[3];
 byte believed[2], sent[2];
@@ -102,7 +106,7 @@ proctype source(byte g) {
     byte event;
 end:
     do
-    :: d_step { hasNext(g) && mayUseRead(g) && (g == 0 || offset[g] < cleared[g] || !has(waitForEarlier)) ->
+    :: d_step { hasNext(g) && mayUseRead(g) && (g == 0 || offset[g] < cleared[g] || !has(waitForEarlier) || (g <= usedByAll && !has(endsAfterTheWord))) ->
         if
         :: takes(g) ->
             event = log[EVENTS * place[g] + offset[g]];
@@ -115,7 +119,7 @@ end:
         offset[g]++
     }
     :: d_step { g > 0 && hasNext(g) && step[g] == IDLE && cleared[g] < length[place[g]] ->
-        seen[g] = length[place[g]];
+        seen[g] = (g <= usedByAll -> EVENTS : length[place[g]]);
         step[g] = SEEN
     }
     :: d_step { step[g] == SEEN -> ask(g, 0) }
@@ -168,6 +172,7 @@ proctype administrator() {
 end:
     do
     :: d_step { grown == 0 || (grown == 1 && (!comesBack || isComplete || !has(askBeforeComeback))) -> grown++ }
+    :: d_step { usedByAll < followed && believed[0] >= followed && believed[1] >= followed -> usedByAll = followed }
     od
 }
 

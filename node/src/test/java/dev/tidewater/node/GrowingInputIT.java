@@ -60,8 +60,13 @@ class GrowingInputIT {
                 awaitEventsOrFollow(cluster, kafka);
                 cluster.kill("w1");
                 send(producer, "slow", 4, 12);
+                String advice = "follow-input --stage events --all-producers-use 12 --yes";
+                assertThat(cluster.run("status").output()).contains("'tidewater " + advice + "'");
+                cluster.run((Object[]) advice.split(" ", -1)).succeeds();
+                send(producer, "slow", 12);
                 awaitEvents(kafka);
 
+                assertThat(cluster.run("status").output()).doesNotContain("--all-producers-use");
                 grow(admin, "events", 16);
                 send(producer, "quick", 12, 16);
                 cluster.awaitStatus(status -> status.problems().toString().contains("has 16 partitions but had 12"));

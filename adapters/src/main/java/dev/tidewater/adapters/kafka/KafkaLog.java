@@ -196,6 +196,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        io.submitAfterStep(() -> offsets.confirmEnd(partition, io.onLoop(then)));
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.idleExtent(partition, partitions, io.onLoop(then)));
     }

@@ -115,10 +115,15 @@ final class LeaderCheck {
     }
 
     private static Optional<MetadataResponsePartition> find(Partition partition, MetadataResponseData view) {
-        return Optional.ofNullable(view.topics().find(partition.topic())).stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .filter(each -> each.partitionIndex() == partition.index())
-                .findFirst();
+        MetadataResponseTopic topic = view.topics().find(partition.topic());
+        if (topic != null) {
+            for (MetadataResponsePartition each : topic.partitions()) {
+                if (each.partitionIndex() == partition.index()) {
+                    return Optional.of(each);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private static <T> Result<T> unconfirmed(Leader leader, String why) {

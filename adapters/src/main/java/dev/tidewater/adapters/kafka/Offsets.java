@@ -46,6 +46,10 @@ final class Offsets {
         routes.find(partition, Answers.onOk(then, leader -> confirmedExtentAt(leader, routes.watching(then))));
     }
 
+    void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        routes.find(partition, Answers.onOk(then, leader -> end(leader, routes.watching(then))));
+    }
+
     void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
         replication.time(topic, partitions, then);
     }

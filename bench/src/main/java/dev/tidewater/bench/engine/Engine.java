@@ -50,6 +50,9 @@ public interface Engine {
     /** Says that the input is about to get so many partitions, if the engine wants to know. */
     default void announcePartitions(int partitions) throws InterruptedException {}
 
+    /** Says that every sender now goes by that number. */
+    default void confirmPartitions(int partitions) throws InterruptedException {}
+
     /** Takes a worker away without warning, disk and all, and returns its name. In a move, it takes a source. */
     String fail(Failure failure) throws InterruptedException;
 

@@ -130,10 +130,19 @@ final class Tidewater implements Engine {
 
     @Override
     public void announcePartitions(int partitions) throws InterruptedException {
+        followInput("\"partition_counts\":[" + partitions + "]");
+    }
+
+    @Override
+    public void confirmPartitions(int partitions) throws InterruptedException {
+        followInput("\"all_producers_use\":" + partitions);
+    }
+
+    private void followInput(String field) throws InterruptedException {
         try {
-            api().announcePartitions(partitions);
+            api().followInput(field);
         } catch (IOException e) {
-            throw new BenchException("the announcement of " + partitions + " partitions was not accepted: " + e, e);
+            throw new BenchException("follow-input with " + field + " was not accepted: " + e, e);
         }
     }
 

@@ -98,8 +98,8 @@ final class TidewaterApi {
                 .asLong();
     }
 
-    void announcePartitions(int partitions) throws IOException, InterruptedException {
-        post("/v1/follow-input", "{\"partition_counts\":[" + partitions + "],\"confirm\":true}");
+    void followInput(String field) throws IOException, InterruptedException {
+        post("/v1/follow-input", "{" + field + ",\"confirm\":true}");
     }
 
     private String post(String path, String json) throws IOException, InterruptedException {

@@ -34,6 +34,12 @@ final class MorePartitions extends Scenario {
             description = "How long draining a backlog is measured at the end.")
     Duration drain;
 
+    // Shows what follow-input --all-producers-use gains. Off by default, as it is in a job. Turn it on to compare the
+    // two.
+    // See journal/decisions/cost-after-a-growth.md.
+    @Option(names = "--confirm", description = "Then tell the job that every lane has the new number, and measure again.")
+    boolean confirms;
+
     @Override
     Map<String, String> defaults() {
         return Map.of("--workers", "2", "--lanes", "2");
@@ -46,6 +52,9 @@ final class MorePartitions extends Scenario {
 
     @Override
     void play(Run run) throws InterruptedException {
+        Options.require(
+                !confirms || gap.multipliedBy(options.load().lanes()).compareTo(options.window) <= 0,
+                "--confirm needs a --window of one --gap for each lane");
         run.settleIn();
         if (partitions != options.partitions) {
             run.engine().announcePartitions(partitions);
@@ -57,6 +66,12 @@ final class MorePartitions extends Scenario {
             run.load().give(new Cue.Spread(partitions, WallClock.micros(), TimeUnit.MICROSECONDS.convert(gap)));
         });
         run.watch("afterwards", Stretch.Kind.HOLD, options.steady);
+        if (confirms) {
+          if (partitions != options.partitions) {
+            run.engine().confirmPartitions(partitions);
+          }
+          run.watch("confirmed", Stretch.Kind.HOLD, options.steady);
+        }
         if (!drain.isZero()) {
             Throughput.drainBacklog(run, options, BACKLOG, drain);
         }

@@ -33,6 +33,9 @@ public interface InputLog {
      */
     void idleExtent(Partition partition, int partitions, Consumer<Result<Log.Extent>> then);
 
+    /** The end that {@link JournalLog#extent} would find, for callers that ask in every round. The calls of one step share their requests. */
+    void confirmEnd(Partition partition, Consumer<Result<Long>> then);
+
     /** For at least how many milliseconds the writes that a topic's leaders hold now wait for followers. It fails if that is over a second. */
     void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then);
 

@@ -222,6 +222,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+            outer.log().confirmEnd(partition, whileAlive(then));
+        }
+
+        @Override
         public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
             outer.log().idleExtent(partition, partitions, whileAlive(then));
         }

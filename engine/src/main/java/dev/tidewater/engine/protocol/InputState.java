@@ -26,6 +26,7 @@ import java.util.function.Consumer;
  * @param loadsVersions whether late records before its backlog's ends keep their own times
  * @param growths the steps in which the topic has gained partitions since the job began, oldest first
  * @param countsKnownUpTo an operator has said that the job has missed no number of partitions below this one
+ * @param countUsedByAll an operator has said that no producer goes by fewer partitions than this any more
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -39,7 +40,8 @@ public record InputState(
         @Field(250) List<SchemaVerdict> verdicts,
         @Field(value = 251, optional = true) boolean loadsVersions,
         @Field(380) List<Growth> growths,
-        @Field(value = 700, optional = true) int countsKnownUpTo) {
+        @Field(value = 700, optional = true) int countsKnownUpTo,
+        @Field(value = 820, optional = true) int countUsedByAll) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
         this(
                 topicId,
@@ -53,6 +55,7 @@ public record InputState(
                 List.of(),
                 false,
                 List.of(),
+                0,
                 0);
     }
 
@@ -137,6 +140,15 @@ public record InputState(
         return edited(copy -> copy.countsKnownUpTo = count);
     }
 
+    public InputState withCountUsedByAll(int count) {
+        return edited(copy -> copy.countUsedByAll = count);
+    }
+
+    /** Whether nothing more is sent by the numbers from before a growth. The first growth is generation 1. */
+    public boolean haveAllProducersReached(int generation) {
+        return growths.get(generation - 1).partitions() <= countUsedByAll;
+    }
+
     public List<TableLoad.Preload> preloads() {
         return tableLoad.map(TableLoad::preloads).orElse(List.of());
     }
@@ -181,6 +193,7 @@ public record InputState(
         boolean loadsVersions = loadsVersions();
         List<Growth> growths = growths();
         int countsKnownUpTo = countsKnownUpTo();
+        int countUsedByAll = countUsedByAll();
 
         InputState toState() {
             return new InputState(
@@ -195,7 +208,8 @@ public record InputState(
                     verdicts,
                     loadsVersions,
                     growths,
-                    countsKnownUpTo);
+                    countsKnownUpTo,
+                    countUsedByAll);
         }
     }
 }

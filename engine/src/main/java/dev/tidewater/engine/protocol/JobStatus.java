@@ -81,6 +81,7 @@ public record JobStatus(
 
     /**
      * @param senders the stages that write the topic, if it is internal
+     * @param allowsOldCounts whether events wait for their keys' old partitions, since a producer may still send there
      */
     public record Stage(
             @Field(1) String name,
@@ -89,9 +90,10 @@ public record JobStatus(
             @Field(5) boolean eventTime,
             @Field(6) List<String> senders,
             @Field(value = 380, optional = true) int addedPartitions,
-            @Field(value = 381, optional = true) int readFactor) {
+            @Field(value = 381, optional = true) int readFactor,
+            @Field(value = 820, optional = true) boolean allowsOldCounts) {
         public Stage(String name, String topic, StageIds ids, boolean eventTime, List<String> senders) {
-            this(name, topic, ids, eventTime, senders, 0, 1);
+            this(name, topic, ids, eventTime, senders, 0, 1, false);
         }
 
         /** How far a range has come in its own partition, or {@link RangeStatus#UNKNOWN}. */

@@ -101,9 +101,17 @@ public sealed interface Remedy {
      * @param stage may be empty if the job has only one
      * @param counts every number of partitions that the topic has had and the job does not know, or the one that it is about to get. If there
      *     are none, those that workers have seen
+     * @param countUsedByAll if present, this only says that every producer now goes by that number, which the stage reads already
      */
     @Case(380)
-    record FollowInput(@Field(1) String stage, @Field(2) List<Integer> counts) implements Remedy {}
+    record FollowInput(
+            @Field(1) String stage,
+            @Field(2) List<Integer> counts,
+            @Field(820) Optional<Integer> countUsedByAll) implements Remedy {
+        public FollowInput(String stage, List<Integer> counts) {
+            this(stage, counts, Optional.empty());
+        }
+    }
 
     /** Has the job spread its keys over all the partitions of an output that has gained some. */
     @Case(40)

@@ -129,7 +129,11 @@ final class StateCompatibilityProbe {
         if (sample.spans().isEmpty()) {
             decode.accept(List.of());
         } else {
-            replay.read(sample.spans().getLast(), decode, () -> then.accept(Result.failed(Result.Fault.TRIMMED, "the journal no longer has the sample of " + sample.range())));
+            replay.read(
+                    sample.spans().getLast(),
+                    decode,
+                    () -> then.accept(Result.failed(
+                            Result.Fault.TRIMMED, "the journal no longer has the sample of " + sample.range())));
         }
     }
 

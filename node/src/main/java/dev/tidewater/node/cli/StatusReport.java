@@ -1,6 +1,7 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus.Phase;
 import dev.tidewater.engine.protocol.Readiness;
@@ -46,6 +47,15 @@ final class StatusReport {
                         .ifPresent(factor -> text.append(
                                 "Since topic %s has grown, its records are fetched up to %d times as often.\n"
                                         .formatted(stage.topic(), factor))));
+        status.stages().stream()
+                .filter(stage -> stage.allowsOldCounts().isPresent())
+                .forEach(stage -> text.append(
+                        "Events of topic %s wait for their keys' old partitions. Once every producer has the new number, run 'tidewater follow-input --stage %s --all-producers-use %d --yes'.\n"
+                                .formatted(
+                                        stage.topic(),
+                                        CallSite.quoted(stage.name()),
+                                        stage.partitions()
+                                                + stage.addedPartitions().orElse(0))));
         problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
         status.problems().stream()
                 .filter(note -> !problems.contains(note))

@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param firstPartition the number that the job's ranges give to partition 0 of the topic
  * @param addedPartitions those that the topic has gained since the job began, which have no ranges of their own
  * @param readFactor up to how many times as often its records are fetched for that, if that is more than once
+ * @param allowsOldCounts present while events wait for their keys' old partitions, since a producer may still send there
  * @param lag the records from each partition's slowest range to its end, or -1 if that is not known
  * @param watermark the lowest of its ranges'; empty without event time, and until every range has one
  * @param watermarkLagMillis how far that is behind the time of day; negative if it is in the future
@@ -28,6 +29,7 @@ public record StageProgress(
         int partitions,
         Optional<Integer> addedPartitions,
         Optional<Integer> readFactor,
+        Optional<Boolean> allowsOldCounts,
         long eventsPerSecond,
         long lag,
         Optional<Long> watermark,
@@ -75,6 +77,7 @@ public record StageProgress(
                 stage.partitions(),
                 Optional.of(stage.addedPartitions()).filter(added -> added > 0),
                 Optional.of(stage.readFactor()).filter(factor -> factor > 1),
+                Optional.of(true).filter(_ -> stage.allowsOldCounts()),
                 ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
                 RangeStatus.lagOf(ranges),
                 watermark,

@@ -59,6 +59,7 @@ final class GrowthSimulation extends TalliesSimulation {
         /** The number that the control log has the job read by, or 0 before the job is created. */
         int followed;
 
+        int usedByAll;
         boolean wasOrdered;
         Optional<SavepointId> saving = Optional.empty();
         boolean isSaved;
@@ -74,7 +75,8 @@ final class GrowthSimulation extends TalliesSimulation {
                 case ControlEvent.Restored restored ->
                     onRestored(restored.layout().inputs().getFirst());
                 case ControlEvent.RemedyApplied(AppliedRemedy applied) ->
-                    wasOrdered |= applied.remedy() instanceof Remedy.FollowInput;
+                    wasOrdered |= applied.remedy() instanceof Remedy.FollowInput follow
+                            && follow.countUsedByAll().isEmpty();
                 case ControlEvent.InputChanged(int stage, InputState input)
                 when stage == 0 && input.isGrowing() -> {
                     followed = input.growths().getLast().partitions();
@@ -84,6 +86,11 @@ final class GrowthSimulation extends TalliesSimulation {
                                             ? GrowthSituation.FOLLOWED_ON_AN_ORDER
                                             : GrowthSituation.FOLLOWED_BY_ITSELF);
                     wasOrdered = false;
+                }
+                case ControlEvent.InputChanged(int stage, InputState input)
+                when stage == 0 && input.countUsedByAll() > usedByAll -> {
+                    usedByAll = input.countUsedByAll();
+                    world.coverage().reached(GrowthSituation.TOLD_THAT_ALL_PRODUCERS_HAD_LEARNT);
                 }
                 case ControlEvent.Closed(Checkpoint closing)
                 when closing.added().stream()
@@ -140,6 +147,9 @@ final class GrowthSimulation extends TalliesSimulation {
         senders.start();
         new GrowthAnswers(timeline(), dice, () -> life.operator, Tallies.INPUT, counts).start();
         watchGroupOffsets();
+        if (seed % 2 == 1) {
+            tellWhenAllHaveLearnt();
+        }
         life.storm();
         runForPartOfTheStorm();
         // A job from a savepoint has the level that the controllers pin.
@@ -163,6 +173,18 @@ final class GrowthSimulation extends TalliesSimulation {
         patience.await(
                 "the group to show every partition's end",
                 () -> unless(groupOffsets().equals(ends()), "it shows " + groupOffsets()));
+    }
+
+    private void tellWhenAllHaveLearnt() {
+        if (counts.size() > 1 && senders.haveAllLearnt() && life.usedByAll < counts.getLast()) {
+            life.operator
+                    .client()
+                    .remedy(
+                            new Remedy.FollowInput(Tallies.INPUT, List.of(), Optional.of(counts.getLast())),
+                            true,
+                            _ -> {});
+        }
+        timeline().after(Timeline.SECONDS, this::tellWhenAllHaveLearnt);
     }
 
     private void watchGroupOffsets() {

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -31,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,7 +117,9 @@ class CollectionRacesTest {
 
         keepBusy((int) scenario.settings().failureTimeout().multipliedBy(4).toSeconds());
 
-        assertThat(hasJoined()).as("before its first attempt would count as stuck").isTrue();
+        assertThat(hasJoined())
+                .as("before its first attempt would count as stuck")
+                .isTrue();
         assertThat(lostRaces).hasValue(3);
     }
 

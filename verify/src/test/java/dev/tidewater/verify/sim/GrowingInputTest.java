@@ -56,6 +56,8 @@ class GrowingInputTest {
     private Cluster cluster;
     private Operator operator;
     private GrowthSenders senders;
+    private Predicate<Partition> isReadable = _ -> true;
+    private int endsConfirmed;
 
     @Test
     void itGoesOnByItselfWithinHalfASecond() {
@@ -86,6 +88,47 @@ class GrowingInputTest {
             awaitResults();
             end.run();
         }
+    }
+
+    @Test
+    void noEndsAreConfirmedOnceAllProducersUseTheNewNumberUntilTheNextGrowth() {
+        startTallies();
+        assertThat(sayAllUse(4).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        grow(6);
+        awaitNoProblem();
+        assertThat(sayAllUse(12).text()).contains("has not followed");
+        assertThat(endsConfirmedForEveryKey()).isPositive();
+
+        assertThat(sayAllUse(6).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        awaitNoProblem();
+        assertThat(endsConfirmedForEveryKey()).as("the last ends").isPositive();
+        assertThat(endsConfirmedForEveryKey()).isZero();
+        IntStream.range(0, 20).forEach(_ -> senders.sendBy(4));
+        awaitResults();
+
+        grow(12);
+        assertThat(endsConfirmedForEveryKey()).isPositive();
+        assertThat(endsConfirmedForEveryKey()).isPositive();
+    }
+
+    @Test
+    void whatWasSentBeforeAllProducersUsedTheNewNumberKeepsItsOrder() {
+        startTallies();
+        grow(8);
+        awaitNoProblem();
+        isReadable = partition -> partition.index() != 1;
+        // A read that is already waiting would still be given the first record.
+        world.timeline().runFor(SECONDS);
+        senders.send(0, senders.keyIn(5));
+        senders.learnNow();
+
+        assertThat(sayAllUse(8).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        world.timeline().runFor(SECONDS);
+        senders.send(0, senders.keyIn(5));
+        world.timeline().runFor(SECONDS);
+        isReadable = _ -> true;
+
+        awaitResults();
     }
 
     @Test
@@ -355,6 +398,22 @@ class GrowingInputTest {
         assertThat(deadLetters).containsExactly("first", "second");
     }
 
+    private int endsConfirmedForEveryKey() {
+        int before = endsConfirmed;
+        senders.touchEverything();
+        awaitResults();
+        return endsConfirmed - before;
+    }
+
+    private boolean passes(String method, Object[] arguments) {
+        endsConfirmed += method.equals("confirmEnd") ? 1 : 0;
+        return !method.equals("readOn") || isReadable.test((Partition) arguments[0]);
+    }
+
+    private RemedyAnswer sayAllUse(int count) {
+        return remedy(new Remedy.FollowInput("", List.of(), Optional.of(count)), true);
+    }
+
     private void startTallies() {
         start(Tallies.job(UNTIMED, scenario.partitioner()));
         cluster.kafka().observe(checker);
@@ -407,6 +466,7 @@ class GrowingInputTest {
                 deadLetters.add(new String(Objects.requireNonNull(entry.value()), StandardCharsets.UTF_8));
             }
         });
+        cluster.tap((_, ports) -> LogTap.around(ports, this::passes));
         cluster.start();
         operator.watch();
         await(

@@ -159,6 +159,7 @@ public final class Assignments {
                         InputState::verdicts,
                         InputState::growths,
                         InputState::countsKnownUpTo,
+                        InputState::countUsedByAll,
                         InputState::preloads)
                 .anyMatch(part -> !part.apply(before).equals(part.apply(after)));
     }

@@ -9,6 +9,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Remedy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +67,29 @@ final class GrowthCompletion {
             context.decisions()
                     .decide(new ControlEvent.InputChanged(stage, input.state().withGrowths(complete)));
         }
+    }
+
+    /** The passing of time never opens a stage's gates for good. Only an operator's word does, since a producer may take any time to learn. */
+    Assessment assessUsedByAll(int stage, Remedy.FollowInput request) {
+        JobTopology.Input input = state.layout().inputs().get(stage);
+        int count = request.countUsedByAll().orElseThrow();
+        if (!request.counts().isEmpty()) {
+            return new Assessment.Refused(
+                    "give --partition-counts first, and --all-producers-use in a command of its own");
+        }
+        if (!input.history().hasGrown() || input.state().isGrowing() || count != input.topicPartitions()) {
+            return new Assessment.Refused(
+                    "stage %s has not followed topic %s to %d partitions. Give the topic's present number, once 'tidewater status' shows that the job has gained them"
+                            .formatted(input.stage(), input.topic(), count));
+        }
+        return new Assessment.Possible(
+                ("Stage %s takes it that every producer of %s goes by %d partitions, and has no earlier record left to send. Later events no longer wait for"
+                                + " their keys' old partitions. If a producer still has an older number, its events count once, but may apply out of order when it learns this one.")
+                        .formatted(input.stage(), input.topic(), count),
+                () -> context.decisions()
+                        .decide(new ControlEvent.InputChanged(
+                                stage,
+                                state.layout().inputs().get(stage).state().withCountUsedByAll(count))));
     }
 
     private void askForEnds(JobTopology.Input input, Wait wait) {

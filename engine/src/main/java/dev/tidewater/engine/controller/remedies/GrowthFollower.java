@@ -114,6 +114,9 @@ public final class GrowthFollower {
                                     + " cannot follow its input to more partitions, since it reads a topic between stages, or is still loading the older rows of a table"
                             : "the job's feature level is too low for that. Run 'tidewater raise-feature-level' first");
         }
+        if (request.countUsedByAll().isPresent()) {
+            return completion.assessUsedByAll(stage, request);
+        }
         List<GrowthSighting> sightings = sightingsByStage().getOrDefault(stage, List.of());
         List<Integer> seen = sightings.stream()
                 .map(GrowthSighting::partitions)

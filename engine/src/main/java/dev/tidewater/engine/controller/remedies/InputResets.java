@@ -119,7 +119,8 @@ final class InputResets {
                         .toList(),
                 before.loadsVersions(),
                 before.growths().stream().map(growth -> rewound(growth, resets)).toList(),
-                before.countsKnownUpTo());
+                before.countsKnownUpTo(),
+                before.countUsedByAll());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()

@@ -220,7 +220,8 @@ public final class StatusBuilder {
                 job.hasEventTime(stage),
                 job.sendersTo(stage).stream().map(Stage::name).toList(),
                 input.topicPartitions() - input.partitions(),
-                input.history().mostReaders());
+                input.history().mostReaders(),
+                input.history().hasGrown() && input.state().countUsedByAll() < input.topicPartitions());
     }
 
     /** With several stages, a range's number does not say where to look in Kafka. */

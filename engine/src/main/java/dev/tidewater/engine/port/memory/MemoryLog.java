@@ -252,6 +252,11 @@ public class MemoryLog implements Log {
 
     /** It has no followers to wait for. */
     @Override
+    public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        answer(then, shelf(partition).end());
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         extent(partition, then);
     }

@@ -57,10 +57,9 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
     }
 
     AddedSource after(Advance advance) {
+        SourcePosition next =
+                position.advancedTo(advance.offset, advance.watermark).withReadEnds(advance.readEnds);
         return new AddedSource(
-                source,
-                position.advancedTo(advance.offset, advance.watermark)
-                        .withReadEnds(advance.readEnds)
-                        .stoppingBefore(advance.futureRecord.stream()));
+                source, advance.futureRecord.isEmpty() ? next : next.stoppingBefore(advance.futureRecord.stream()));
     }
 }

@@ -182,11 +182,21 @@ public record Checkpoint(
         if (wanted.generation() == 0) {
             return added.isEmpty() ? this : withAdded(List.of());
         }
-        return added.stream()
-                .filter(each -> each.source().equals(wanted))
-                .map(each -> withSource(each.position()).withAdded(List.of()))
-                .findFirst()
-                .orElseThrow(() -> new IllegalStateException(range + " " + epoch + " does not read " + wanted));
+        return withSource(positionIn(wanted)).withAdded(List.of());
+    }
+
+    /** How far it has come in one of its added sources. */
+    public SourcePosition positionIn(Source wanted) {
+        return added.get(indexOf(wanted)).position();
+    }
+
+    private int indexOf(Source wanted) {
+        for (int i = 0; i < added.size(); i++) {
+            if (added.get(i).source().equals(wanted)) {
+                return i;
+            }
+        }
+        throw new IllegalStateException(range + " " + epoch + " does not read " + wanted);
     }
 
     /** @param home the number in Kafka of its range's partition */
@@ -220,8 +230,10 @@ public record Checkpoint(
             return this;
         }
         List<AddedSource> all = new ArrayList<>(added);
-        advances.forEach(
-                advance -> all.replaceAll(each -> each.source().equals(advance.source()) ? each.after(advance) : each));
+        for (AddedSource.Advance advance : advances) {
+            int index = indexOf(advance.source());
+            all.set(index, all.get(index).after(advance));
+        }
         return withAdded(List.copyOf(all));
     }
 

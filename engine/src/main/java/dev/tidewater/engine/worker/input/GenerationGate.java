@@ -6,10 +6,9 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -19,13 +18,18 @@ import java.util.Optional;
  * last one, that is before the end of the earlier source at any later time. So the gate notes how far its own sources go, <em>then</em> asks
  * where the earlier ones end, and opens that far once those have had their turns up to there. The ends are confirmed ones, since a deposed
  * leader would leave out the very record that matters.
+ *
+ * <p>The earlier sources get there with their next round of reads. To read them at once would bring more records for the gates of other ranges,
+ * and so more questions and reads without end.
+ *
+ * <p>Once an operator has said that no producer uses an earlier number, the next ends are the last that matter, and the gate then opens for good.
  */
 final class GenerationGate {
     /** Under a backlog, more would only cost questions. */
     private static final int MAX_CLEARANCES = 4;
 
     /** Its own sources may go up to the first offsets, once the earlier ones have come to their partitions' ends. */
-    private record Clearance(long[] ownEnds, Map<Integer, Long> earlierEnds) {}
+    private record Clearance(long[] ownEnds, List<Long> earlierEnds) {}
 
     private final List<SourceQueue> own;
     private final List<SourceQueue> earlier;
@@ -44,8 +48,13 @@ final class GenerationGate {
         this.earlier = earlier;
         this.fetcher = fetcher;
         this.backoff = new Backoff(loop);
-        this.askedFor = new long[own.size()];
+        shut();
+    }
+
+    /** Takes back what it has cleared, since the earlier sources begin again from their positions. */
+    void shut() {
         own.forEach(source -> source.queue.clearedUntil = 0);
+        askedFor = new long[own.size()];
     }
 
     List<SourceQueue> sources() {
@@ -81,9 +90,12 @@ final class GenerationGate {
     }
 
     private boolean isMet(Clearance clearance) {
-        return earlier.stream()
-                .allMatch(source -> source.admittedUntil()
-                        >= Objects.requireNonNull(clearance.earlierEnds().get(source.queue.partition())));
+        for (int i = 0; i < earlier.size(); i++) {
+            if (earlier.get(i).admittedUntil() < clearance.earlierEnds().get(i)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean hasUnaskedRecords() {
@@ -99,21 +111,19 @@ final class GenerationGate {
         if (closed) {
             return;
         }
-        long[] ownEnds =
-                own.stream().mapToLong(source -> source.queue.seenEnd()).toArray();
+        SourceQueue first = own.getFirst();
+        boolean isLast = fetcher.inputOf(first.queue.partition()).haveAllProducersReached(first.source.generation());
+        long[] ownEnds = new long[own.size()];
+        Arrays.setAll(ownEnds, i -> isLast ? Long.MAX_VALUE : own.get(i).queue.seenEnd());
         askedFor = ownEnds;
-        List<Integer> partitions = earlier.stream()
-                .map(source -> source.queue.partition())
-                .distinct()
-                .toList();
-        fetcher.confirmEnds(partitions, result -> {
+        fetcher.confirmEnds(earlier, result -> {
             switch (result) {
-                case Result.Ok<Map<Integer, Long>>(Map<Integer, Long> ends) -> {
+                case Result.Ok<List<Long>>(List<Long> ends) -> {
                     backoff.succeeded();
                     asking = false;
                     clearances.add(new Clearance(ownEnds, ends));
                 }
-                case Result.Failed<Map<Integer, Long>> failed -> backoff.retry(failed.detail(), this::ask);
+                case Result.Failed<List<Long>> failed -> backoff.retry(failed.detail(), this::ask);
             }
         });
     }

@@ -233,22 +233,11 @@ public final class InputFetcher {
         return new MergedInput(this, ports.loop(), sources, start.watermark());
     }
 
-    /** Finds the confirmed ends of some partitions, by their ids, and has their queues read up to there at once. */
-    void confirmEnds(List<Integer> partitions, Consumer<Result<Map<Integer, Long>>> then) {
-        AllOf<Log.Extent> all = new AllOf<>(partitions.size(), result -> {
-            then.accept(result.map(extents -> {
-                Map<Integer, Long> ends = new TreeMap<>();
-                for (int i = 0; i < partitions.size(); i++) {
-                    ends.put(partitions.get(i), extents.get(i).end());
-                }
-                ends.forEach((partition, end) ->
-                        queues.getOrDefault(partition, List.of()).forEach(queue -> queue.onEnd(end)));
-                return ends;
-            }));
-            onInput.run();
-        });
-        for (int i = 0; i < partitions.size(); i++) {
-            ports.log().extent(layout.source(partitions.get(i)), all.part(i));
+    /** Finds the confirmed ends of some sources' partitions, in their order. */
+    void confirmEnds(List<SourceQueue> sources, Consumer<Result<List<Long>>> then) {
+        AllOf<Long> all = new AllOf<>(sources.size(), then.andThen(_ -> onInput.run()));
+        for (int i = 0; i < sources.size(); i++) {
+            ports.log().confirmEnd(layout.source(sources.get(i).queue.partition()), all.part(i));
         }
     }
 
@@ -515,7 +504,7 @@ public final class InputFetcher {
         });
     }
 
-    private InputState inputOf(int partition) {
+    InputState inputOf(int partition) {
         return layout.inputs().get(layout.stageOf(partition)).state();
     }
 

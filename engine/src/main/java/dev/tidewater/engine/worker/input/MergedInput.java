@@ -74,6 +74,7 @@ public final class MergedInput implements RangeInput {
         frontier = lazyWatermark();
         turns.clear();
         sources.forEach(source -> source.admitted = 0);
+        gates.forEach(GenerationGate::shut);
     }
 
     public void close() {
@@ -225,15 +226,17 @@ public final class MergedInput implements RangeInput {
 
     @Override
     public List<AddedSource.Advance> advances() {
-        return sources.stream()
-                .skip(1)
-                .map(each -> new AddedSource.Advance(
-                        each.source,
-                        each.queue.position(),
-                        each.queue.watermark(),
-                        each.queue.readEnds(),
-                        each.queue.futureRecord()))
-                .toList();
+        List<AddedSource.Advance> advances = new ArrayList<>(sources.size() - 1);
+        for (int i = 1; i < sources.size(); i++) {
+            InputQueue queue = sources.get(i).queue;
+            advances.add(new AddedSource.Advance(
+                    sources.get(i).source,
+                    queue.position(),
+                    queue.watermark(),
+                    queue.readEnds(),
+                    queue.futureRecord()));
+        }
+        return advances;
     }
 
     @Override

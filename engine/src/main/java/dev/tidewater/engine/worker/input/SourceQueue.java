@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.keyspace.Source;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** One source of a {@link MergedInput}. The first of its queue's batches have been given their turns, and the rest wait for one. */
@@ -21,9 +22,11 @@ final class SourceQueue {
         if (admitted == queue.shares().size()) {
             return null;
         }
-        return admitted == 0
-                ? queue.shares().getFirst()
-                : queue.shares().stream().skip(admitted).findFirst().orElseThrow();
+        Iterator<InputQueue.Share> shares = queue.shares().iterator();
+        for (int i = 0; i < admitted; i++) {
+            shares.next();
+        }
+        return shares.next();
     }
 
     /** Every record of the range before this offset has a turn, or has had it. */

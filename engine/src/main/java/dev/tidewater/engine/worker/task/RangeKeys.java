@@ -22,6 +22,7 @@ final class RangeKeys {
     private final Checkpoint start;
     private final JobTopology layout;
     private final PartitionHistory history;
+    private final boolean mayHaveKeysAhead;
 
     RangeKeys(JobCall<?, ?> call, RangeCache cache, JobTopology layout, Checkpoint start) {
         this.call = call;
@@ -30,6 +31,8 @@ final class RangeKeys {
         this.layout = layout;
         this.history = layout.historyOf(start.epoch(), start.range());
         this.start = start;
+        this.mayHaveKeysAhead = !start.added().isEmpty()
+                && start.segments().stream().anyMatch(segment -> segment.watermark() > start.watermark());
     }
 
     /** Null for a record that the job's function is not called for. */
@@ -66,7 +69,7 @@ final class RangeKeys {
 
     /** With several sources, a key can have an event in one while the range has yet to catch up with it in another. */
     Watermark watermarkForEventOf(CachedKey key, Watermark ofRange) {
-        return start.added().isEmpty() ? ofRange : ofRange.raisedTo(leastWatermarkOf(key));
+        return mayHaveKeysAhead ? ofRange.raisedTo(leastWatermarkOf(key)) : ofRange;
     }
 
     private boolean isMisplaced(InputBatch batch, int index) {

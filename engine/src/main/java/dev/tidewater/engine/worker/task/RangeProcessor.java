@@ -301,9 +301,9 @@ public final class RangeProcessor {
         if (sealed.added().isEmpty()) {
             return List.of();
         }
-        return advances().stream()
-                .filter(advance -> advance.isNewsTo(sealed.in(advance.source()).source()))
-                .toList();
+        List<AddedSource.Advance> news = new ArrayList<>(advances());
+        news.removeIf(advance -> !advance.isNewsTo(sealed.positionIn(advance.source())));
+        return news;
     }
 
     private List<AddedSource.Advance> advances() {

@@ -201,6 +201,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        extent(partition, result -> then.accept(result.map(Extent::end)));
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         callConfirmed(
                 partition,
