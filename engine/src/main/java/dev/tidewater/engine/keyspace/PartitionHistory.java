@@ -83,6 +83,11 @@ public final class PartitionHistory {
         return (int) homesReading(0).count();
     }
 
+    /** Homes and partitions that are equal modulo this are one <em>family</em>, which no key's records ever leave. In the example there are two. */
+    public int families() {
+        return IntStream.of(counts).reduce(0, PartitionHistory::gcd);
+    }
+
     /** The part that an epoch goes by. */
     public PartitionHistory asOf(Epoch epoch) {
         return new PartitionHistory(

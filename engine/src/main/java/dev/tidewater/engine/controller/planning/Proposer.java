@@ -6,6 +6,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.DiskRoom;
+import dev.tidewater.engine.controller.placement.Families;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Interleaving;
 import dev.tidewater.engine.controller.placement.KeyGroupAlignment;
@@ -15,11 +16,13 @@ import dev.tidewater.engine.controller.placement.Planner;
 import dev.tidewater.engine.controller.placement.Relief;
 import dev.tidewater.engine.controller.placement.StageBalancer;
 import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.Comparator;
@@ -172,8 +175,8 @@ final class Proposer {
         PartitionIds ids = state.layout().ids();
         List<Holding> recent = holdings.withRecentLoad();
         List<Placement> layout = holdings.evidenceOfOverload().isEmpty()
-                ? withinDisks(recent, workers, StageBalancer.balance(recent, workers, ids))
-                : grained(StageBalancer.level(recent, workers, ids));
+                ? withinDisks(recent, workers, balanced(recent, workers, true))
+                : grained(gathered(recent, workers, StageBalancer.level(recent, workers, ids), true));
         return new Proposal.Change("rebalance", candidates.wanted(), workers, List.of(), layout);
     }
 
@@ -307,10 +310,8 @@ final class Proposer {
 
     private List<Placement> replacing(List<Term> workers) {
         List<Holding> current = holdings.current();
-        List<Placement> needed = new NeededMoves(current, workers)
-                .within(
-                        budget.withoutEvidence(),
-                        StageBalancer.balance(current, workers, state.layout().ids()));
+        List<Placement> needed =
+                new NeededMoves(current, workers).within(budget.withoutEvidence(), balanced(current, workers, false));
         // Starting workers is the only way to scale such a job out.
         boolean mayBeARescue = useAllWorkers
                 && workers.size() > candidates.wanted()
@@ -320,10 +321,23 @@ final class Proposer {
 
     private List<Placement> resizing(List<Term> workers) {
         List<Holding> current = holdings.current();
-        return levelledIfBehind(
+        return levelledIfBehind(current, workers, balanced(current, workers, false));
+    }
+
+    private List<Placement> balanced(List<Holding> current, List<Term> workers, boolean mayMoveMore) {
+        return gathered(
                 current,
                 workers,
-                StageBalancer.balance(current, workers, state.layout().ids()));
+                StageBalancer.balance(current, workers, state.layout().ids()),
+                mayMoveMore);
+    }
+
+    private List<Placement> gathered(
+            List<Holding> current, List<Term> workers, List<Placement> plan, boolean mayMoveMore) {
+        JobTopology topology = state.layout();
+        List<PartitionHistory> histories =
+                topology.inputs().stream().map(JobTopology.Input::history).toList();
+        return Families.gather(current, workers.size(), plan, topology.ids(), histories, mayMoveMore);
     }
 
     /** A job that is behind is levelled by its recent load instead, if it has been behind for long enough to pay for that. */
