@@ -37,7 +37,9 @@ final class MorePartitions extends Scenario {
     // Shows what follow-input --all-producers-use gains. Off by default, as it is in a job. Turn it on to compare the
     // two.
     // See journal/decisions/cost-after-a-growth.md.
-    @Option(names = "--confirm", description = "Then tell the job that every lane has the new number, and measure again.")
+    @Option(
+            names = "--confirm",
+            description = "Then tell the job that every lane has the new number, and measure again.")
     boolean confirms;
 
     @Override
@@ -67,10 +69,10 @@ final class MorePartitions extends Scenario {
         });
         run.watch("afterwards", Stretch.Kind.HOLD, options.steady);
         if (confirms) {
-          if (partitions != options.partitions) {
-            run.engine().confirmPartitions(partitions);
-          }
-          run.watch("confirmed", Stretch.Kind.HOLD, options.steady);
+            if (partitions != options.partitions) {
+                run.engine().confirmPartitions(partitions);
+            }
+            run.watch("confirmed", Stretch.Kind.HOLD, options.steady);
         }
         if (!drain.isZero()) {
             Throughput.drainBacklog(run, options, BACKLOG, drain);

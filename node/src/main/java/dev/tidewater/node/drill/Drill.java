@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -76,6 +77,8 @@ public final class Drill {
 
     private record Host(TcpNetwork network, Lifetime lifetime) {}
 
+    private record Ending(long afterPlan, String why) {}
+
     private final Job job;
     private final Path directory;
     private final boolean storeIsS3;
@@ -95,6 +98,7 @@ public final class Drill {
     private volatile boolean storeIsWarm;
     private volatile boolean onlyFailsOver;
     private boolean lostAWorker;
+    private @Nullable Ending ending;
 
     /** @param claimThread runs first on the thread that runs the job's code */
     Drill(
@@ -283,12 +287,16 @@ public final class Drill {
 
     private void act(Client client, long plan) {
         plans = plan;
-        if (lostAWorker && onlyFailsOver) {
+        if (ending != null) {
+            if (plan > ending.afterPlan()) {
+                ended.complete(ending.why());
+            }
+        } else if (lostAWorker && onlyFailsOver) {
             if (hasFailedOverEarly()) {
-                ended.complete("it has been through a failover");
+                endAfterAGrowth("it has been through a failover");
             }
         } else if (lostAWorker && storeIsWarm && feed.hasPlayedEnough() && compiler.isQuiet()) {
-            ended.complete("little is left to compile");
+            endAfterAGrowth("little is left to compile");
         } else if (plan >= (onlyFailsOver ? PLANS_BEFORE_EARLY_FAILOVER : PLANS_BEFORE_FAILOVER) && !lostAWorker) {
             lostAWorker = true;
             hosts.getLast().lifetime().end();
@@ -303,6 +311,12 @@ public final class Drill {
                     verdict -> {});
             client.read(feed.someKey(), false, answer -> {});
         }
+    }
+
+    /** A real growth stops its stage while this code is linked. It comes last, so that the compiler has seen only inputs that never grew. */
+    private void endAfterAGrowth(String why) {
+        ending = new Ending(plans, why);
+        log.growTopic(StandIn.INPUT, WORKERS + 1, _ -> {});
     }
 
     private void close() throws IOException {

@@ -4,11 +4,17 @@ import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.SourceFilter;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.worker.OpenResources;
+import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.node.setup.LoadedJob;
+import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -68,10 +74,23 @@ public final class WarmUp {
             LoadedJob job, String store, Optional<MutualTls> tls, Path directory, Duration patience) {
         WarmUp warmUp =
                 new WarmUp(job, store.startsWith("s3://"), tls, directory, patience.multipliedBy(LONGEST_IN_PATIENCES));
+        initializeGrowthClasses();
         Drill first = warmUp.drill(StandIn.job(), WarmUp.class.getClassLoader(), InputSample.EMPTY);
         Thread.ofPlatform().name("warm-up").daemon().start(() -> warmUp.run(first));
         first.awaitEnd(patience);
         return warmUp;
+    }
+
+    /** Code that is compiled before these exist is thrown away when an input grows, and that is the path of every event. */
+    private static void initializeGrowthClasses() {
+        for (Class<?> type : List.of(
+                MergedInput.class, SourceFilter.class, Growth.class, AddedSource.class, AddedSource.Advance.class)) {
+            try {
+                MethodHandles.lookup().ensureInitialized(type);
+            } catch (IllegalAccessException e) {
+                throw new LinkageError(type + " must be public", e);
+            }
+        }
     }
 
     /** @param samples is called on this class's thread, and may block for some seconds */
