@@ -61,15 +61,16 @@ class GrowingInputIT {
                 cluster.kill("w1");
                 send(producer, "slow", 4, 12);
                 String advice = "follow-input --stage events --all-producers-use 12 --yes";
-                assertThat(cluster.run("status").output()).contains("'tidewater " + advice + "'");
+                assertThat(outputOf(cluster.run("status"))).contains("'tidewater " + advice + "'");
                 cluster.run((Object[]) advice.split(" ", -1)).succeeds();
                 send(producer, "slow", 12);
                 awaitEvents(kafka);
 
-                assertThat(cluster.run("status").output()).doesNotContain("--all-producers-use");
+                assertThat(outputOf(cluster.run("status"))).doesNotContain("--all-producers-use");
                 grow(admin, "events", 16);
                 send(producer, "quick", 12, 16);
                 cluster.awaitStatus(status -> status.problems().toString().contains("has 16 partitions but had 12"));
+                assertThat(outputOf(cluster.run("status"))).contains("'tidewater follow-input --stage events'");
                 Run unconfirmed = cluster.run("follow-input", "--stage", "events");
                 assertThat(unconfirmed.exitCode()).isEqualTo(7);
                 assertThat(unconfirmed.output()).contains("back in a partition", "Nothing has been changed");
@@ -170,12 +171,18 @@ class GrowingInputIT {
     private void awaitEventsOrFollow(TestCluster cluster, StockKafka kafka) {
         await().atMost(Run.PATIENCE).until(() -> {
             boolean isDone = resultsOf(kafka, "event").size() >= events.size();
-            if (!isDone && cluster.run("follow-input").output().contains("may have missed")) {
+            if (!isDone && outputOf(cluster.run("follow-input")).contains("may have missed")) {
                 cluster.run("follow-input", "--yes");
             }
             return isDone;
         });
         awaitEvents(kafka);
+    }
+
+    /** Whatever its exit code is. */
+    private static String outputOf(Run run) {
+        var _ = run.exitCode();
+        return run.output();
     }
 
     private void awaitEvents(StockKafka kafka) {

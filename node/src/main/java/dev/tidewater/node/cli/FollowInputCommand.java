@@ -28,7 +28,7 @@ final class FollowInputCommand extends InputCommand {
             names = "--all-producers-use",
             paramLabel = "N",
             description =
-                    "Says that every producer has learnt the topic's present number, so that events need not wait for their keys' old partitions.")
+                    "Says that every producer has learnt the topic's present number, and all that it sent before is acknowledged. Events then no longer wait for their keys' old partitions.")
     private @Nullable Integer usedByAll;
 
     @Override

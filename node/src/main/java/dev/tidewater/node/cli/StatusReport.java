@@ -50,7 +50,7 @@ final class StatusReport {
         status.stages().stream()
                 .filter(stage -> stage.allowsOldCounts().isPresent())
                 .forEach(stage -> text.append(
-                        "Events of topic %s wait for their keys' old partitions. Once every producer has the new number, run 'tidewater follow-input --stage %s --all-producers-use %d --yes'.\n"
+                        "Events of topic %s wait for their keys' old partitions. Once every producer has the new number, and all that it sent before is acknowledged, run 'tidewater follow-input --stage %s --all-producers-use %d --yes'.\n"
                                 .formatted(
                                         stage.topic(),
                                         CallSite.quoted(stage.name()),

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.check.FenceChecker;
@@ -46,6 +47,9 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     private final BillingSenders senders;
     private final Patience patience;
 
+    /** An order to raise it is accepted at once, but takes effect only when no range is between owners. */
+    private boolean isRaisedLevelInForce;
+
     JoinSimulation(long seed, Twist twist) {
         super(seed);
         this.twist = twist;
@@ -81,8 +85,9 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     private void storm() {
         Nemesis nemesis = new Nemesis(world, scenario, cluster);
         Operator operator = new Operator(world, scenario, cluster, nemesis::lastMove);
-        cluster.kafka()
-                .observe(new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove)));
+        FenceChecker fences = new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove));
+        fences.listen(event -> isRaisedLevelInForce |= event instanceof ControlEvent.FeatureLevelRaised);
+        cluster.kafka().observe(fences);
         cluster.start();
         loadTables(operator, () -> false);
         operator.start();
@@ -121,7 +126,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     private void awaitAlignment() {
         patience.await(
                 "the feature level to rise",
-                () -> world.coverage().count(Situation.FEATURE_LEVEL_RAISED_MIDWAY) > 0
+                () -> isRaisedLevelInForce
                         ? Optional.empty()
                         : Optional.of("it has not"));
         timeline().runFor(2 * World.LONGEST_DELAY_NANOS);

@@ -48,7 +48,7 @@ import org.junit.jupiter.api.Test;
 class GrowingInputTest {
     private static final Tallies.Shape UNTIMED = new Tallies.Shape(0, false);
 
-    private final Scenario scenario = Scenario.ofFleet(4);
+    private Scenario scenario = Scenario.ofFleet(4);
     private final World world = World.create(new Dice(1).fork());
     private final GrowthChecker checker = new GrowthChecker(UNTIMED, world.coverage());
     private final List<String> deadLetters = new ArrayList<>();
@@ -107,6 +107,7 @@ class GrowingInputTest {
         awaitResults();
 
         grow(12);
+        awaitNoProblem();
         assertThat(endsConfirmedForEveryKey()).isPositive();
         assertThat(endsConfirmedForEveryKey()).isPositive();
     }
@@ -129,6 +130,24 @@ class GrowingInputTest {
         isReadable = _ -> true;
 
         awaitResults();
+    }
+
+    @Test
+    void aRebalanceHasEachPartitionReadByOneWorker() {
+        scenario = Scenario.ofFleet(12);
+        startTallies();
+        operator.client().command(new Command.Rescale(3), _ -> {});
+        awaitNoProblem();
+        grow(18);
+        awaitNoProblem();
+        assertThat(partitionsReadByAllWorkers()).isGreaterThan(18);
+
+        operator.client().command(new Command.Rebalance(), _ -> {});
+        senders.touchEverything();
+        awaitNoProblem();
+
+        awaitResults();
+        assertThat(partitionsReadByAllWorkers()).isEqualTo(18);
     }
 
     @Test
@@ -396,6 +415,16 @@ class GrowingInputTest {
         follow(true);
         awaitNoProblem();
         assertThat(deadLetters).containsExactly("first", "second");
+    }
+
+    private long partitionsReadByAllWorkers() {
+        return operator.status().orElseThrow().workers().stream()
+                .mapToLong(worker -> worker.ranges().stream()
+                        .flatMap(range -> range.sources().stream())
+                        .map(source -> source.partition())
+                        .distinct()
+                        .count())
+                .sum();
     }
 
     private int endsConfirmedForEveryKey() {

@@ -107,6 +107,9 @@ public final class GrowthFollower {
             return new Assessment.Refused("name one of the job's stages: " + String.join(", ", stages));
         }
         JobTopology.Input input = inputOf(stage);
+        if (!state.layout().has(Feature.GROWING_INPUTS) && state.requiredLevel() >= Feature.GROWING_INPUTS.level()) {
+            return new Assessment.Refused("the job's feature level is being raised, which waits for moves and savepoints; try again when those have ended");
+        }
         if (!state.layout().canFollowGrowth(context.job(), stage)) {
             return new Assessment.Refused(
                     state.layout().has(Feature.GROWING_INPUTS)

@@ -99,15 +99,16 @@ class FamiliesTest {
         return StageBalancer.balance(holdings, terms(workers), ids);
     }
 
-    /** It also checks that no key is left out, and that the workers stay even. */
+    /** It also checks that no key is left out, and that the workers stay as even as they were planned. */
     private List<Placement> gathered(List<Placement> plan, int workers, boolean mayMoveMore) {
         List<Placement> layout = Families.gather(holdings, workers, plan, ids, List.of(history), mayMoveMore);
         assertThat(layout.stream()
                         .mapToLong(each -> each.range().slice().width())
                         .sum())
                 .isEqualTo((long) ids.count() * Keys.HASH_LIMIT);
-        assertThat(Shares.of(layout, terms(workers), Weights.ofSize(holdings)).beyond(0.75, 1.15))
-                .isZero();
+        Profile size = Weights.ofSize(holdings);
+        assertThat(Shares.of(layout, terms(workers), size).beyond(0.9, 1.1))
+                .isLessThanOrEqualTo(Shares.of(plan, terms(workers), size).beyond(0.92, 1.08));
         return layout;
     }
 

@@ -2,10 +2,14 @@ package dev.tidewater.engine.worker.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.memory.MemoryLog;
@@ -16,6 +20,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.migration.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,6 +140,37 @@ class InputFetcherTest {
 
         queue.offer(batchOf(4, 8, 6), 5);
         assertThat(queue.readEnds()).containsExactly(new LeaderEpochEnd(8, 6));
+    }
+
+    @Test
+    void aLaterGenerationWaitsAgainWhenItsRangeRereadsAnEarlierOne() {
+        Growth growth = Growth.proposed(2, new Epoch(1)).startingAt(List.of(new Growth.Start(0, 0, 0)));
+        log.growTopic("in", 2, _ -> {});
+        inputs.update(LAYOUT.with(0, LAYOUT.inputs().getFirst().state().withGrowths(List.of(growth))));
+        Checkpoint start = Checkpoint.empty(new Epoch(1), Range.whole(0), 0)
+                .grownBy(inputs.layout().inputs().getFirst().history(), 0);
+        InputQueue home = inputs.open(Range.whole(0), 0);
+        MergedInput merged = inputs.merge(home, start, Partitioner.NONE);
+        start.sources(0).forEach(source -> {
+            merged.queueOf(source).start(start.in(source), Optional.empty());
+            log.add(new Partition("in", source.partition()), new byte[1], new byte[1]);
+        });
+        arrive(0);
+        merged.beginTurn();
+        arrive(0);
+        merged.beginTurn();
+
+        merged.forgetTurns();
+        home.start(start.in(Source.atHome(0)), Optional.of((_, _) -> WatermarkRule.HOLD));
+        merged.beginTurn();
+        assertThat(merged.isEmpty()).as("while the earlier record is held").isTrue();
+
+        home.start(start.in(Source.atHome(0)), Optional.empty());
+        arrive(0);
+        merged.beginTurn();
+        assertThat(merged.headBatch().partition()).isZero();
+        merged.removeHead();
+        assertThat(merged.isEmpty()).isFalse();
     }
 
     private static Checkpoint partAt(Slice slice, long offset, int leaderEpoch) {
