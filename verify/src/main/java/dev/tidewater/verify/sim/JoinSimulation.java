@@ -17,7 +17,6 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.jobs.Billing;
 import dev.tidewater.verify.sim.world.Dice;
-import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
@@ -85,7 +84,8 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     private void storm() {
         Nemesis nemesis = new Nemesis(world, scenario, cluster);
         Operator operator = new Operator(world, scenario, cluster, nemesis::lastMove);
-        FenceChecker fences = new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove));
+        FenceChecker fences =
+                new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove));
         fences.listen(event -> isRaisedLevelInForce |= event instanceof ControlEvent.FeatureLevelRaised);
         cluster.kafka().observe(fences);
         cluster.start();
@@ -125,10 +125,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     /** A job whose level has been raised must get right all that is sent once it has caught up. */
     private void awaitAlignment() {
         patience.await(
-                "the feature level to rise",
-                () -> isRaisedLevelInForce
-                        ? Optional.empty()
-                        : Optional.of("it has not"));
+                "the feature level to rise", () -> isRaisedLevelInForce ? Optional.empty() : Optional.of("it has not"));
         timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
         checker.promiseRows(true);
     }

@@ -78,7 +78,10 @@ public final class Families {
             PartitionIds ids,
             List<PartitionHistory> histories,
             boolean mayMoveMore) {
-        if (histories.stream().noneMatch(Families::canGain)) {
+        // A swap could keep a range from the worker that has its bytes but does not own it.
+        boolean mayWasteCopies = !mayMoveMore
+                && holdings.stream().anyMatch(holding -> !holding.copies().isEmpty());
+        if (mayWasteCopies || histories.stream().noneMatch(Families::canGain)) {
             return plan;
         }
         Families search = new Families(holdings, workers);

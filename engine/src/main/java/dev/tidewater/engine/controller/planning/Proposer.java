@@ -310,8 +310,9 @@ final class Proposer {
 
     private List<Placement> replacing(List<Term> workers) {
         List<Holding> current = holdings.current();
-        List<Placement> needed =
-                new NeededMoves(current, workers).within(budget.withoutEvidence(), balanced(current, workers, false));
+        NeededMoves moves = new NeededMoves(current, workers);
+        List<Placement> needed = moves.oneForOne()
+                .orElseGet(() -> moves.within(budget.withoutEvidence(), balanced(current, workers, false)));
         // Starting workers is the only way to scale such a job out.
         boolean mayBeARescue = useAllWorkers
                 && workers.size() > candidates.wanted()

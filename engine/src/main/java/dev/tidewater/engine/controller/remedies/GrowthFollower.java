@@ -108,7 +108,8 @@ public final class GrowthFollower {
         }
         JobTopology.Input input = inputOf(stage);
         if (!state.layout().has(Feature.GROWING_INPUTS) && state.requiredLevel() >= Feature.GROWING_INPUTS.level()) {
-            return new Assessment.Refused("the job's feature level is being raised, which waits for moves and savepoints; try again when those have ended");
+            return new Assessment.Refused(
+                    "the job's feature level is being raised, which waits for moves and savepoints; try again when those have ended");
         }
         if (!state.layout().canFollowGrowth(context.job(), stage)) {
             return new Assessment.Refused(
