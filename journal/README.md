@@ -49,6 +49,7 @@ The words are [the architecture's](../docs/architecture.md#words). "The design" 
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
 - [A job follows its input to more partitions, and its keys stay where they are](decisions/growing-inputs.md)
+- [What an event costs after a growth: gates, families and the switch](decisions/cost-after-a-growth.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
 - [A broadcast table is confirmed after each read of the input](decisions/broadcast-tables.md)
@@ -168,6 +169,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [GR1](bugs/bug-GR1-sound-records-of-a-brief-number.md). Sound records were rejected if their number of partitions had lasted only a moment
 - [GR2](bugs/bug-GR2-stray-counted-after-a-growth.md). After a growth, some misplaced records were counted
 - [GR3](bugs/bug-GR3-stale-row-of-a-growing-table.md). A join gave outdated rows until it noticed that its table had gained partitions
+- [GR5](bugs/bug-GR5-open-gate-after-a-rewind.md). After a growth, a range that read its input again could take a key's later record first
 - [K28](bugs/bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
 - [F4](bugs/bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
 - [K12](bugs/bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results
@@ -231,6 +233,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [D4](bugs/bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
 - [E12](bugs/bug-E12-idle-behind-slow-writes.md). A partition passes for idle while its events wait behind slow writes
 - [E2](bugs/bug-E2-trial-that-never-ends.md). A slow worker with new code could not join a busy job
+- [GR4](bugs/bug-GR4-trial-that-waits-for-a-trimmed-span.md). A change of the graph began over a minute late
 - [E4](bugs/bug-E4-deposed-broker-makes-a-producer-repeat.md). A deposed broker made an idempotent producer write a batch twice
 - [E7](bugs/bug-E7-replace-journal-drops-receipts.md). After `replace-journal`, an output's loss of earlier results goes unseen
 - [E8](bugs/bug-E8-partial-old-file-is-overwritten.md). An old file with only part of a range is overwritten from a damaged store

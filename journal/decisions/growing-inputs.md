@@ -55,6 +55,8 @@ We went through the code for a move by post-copy, and did not model or build it.
 - Producers with the old number still need several sources and their gates.
 
 ## Figures
+These are from crowded cores. [A later page](cost-after-a-growth.md) has those from a quiet machine, and what was done about them.
+
 The metering job went from 40 partitions to 60 under 4,000 readings a second for 20,000 meters, each of which makes a notice. Two Java producers shared the meters; one learnt the number within a second, and the other after nine.
 Two workers, the controller, one broker and the load shared four cores of a busy machine. Latency is from a send to the notice. There was one run of each kind, and every notice came once.
 
@@ -89,7 +91,7 @@ An attempt to measure the switch on a quiet machine failed. At `84ca9830`, three
     ./tidewater bench more-partitions --meters 20000 --history 24 --rate 4000 --no-relay --warm-up 40s --steady 15s
 
 We had guessed 150 s for a run, and stopped each after 176 s. All six were then at the end of their backlog or in the final billing. So none gave its added p99, its CPU time or a verdict on its answers,
-and the miss above stands. Allow four minutes. The last two runs, when stopped, also said that their `down` had failed, and gave no reason.
+and the miss above stood. Allow four minutes. The last two runs, when stopped, also said that their `down` had failed, and gave no reason.
 
 Only the last lines of progress were kept. They give the thousands of events a second over the last 20 s of the backlog, which are a hint and no result:
 

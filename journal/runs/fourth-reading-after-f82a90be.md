@@ -17,7 +17,7 @@ One guess was wrong: `--start group:` does refuse a group that is rebalancing, s
 | `promises/check.sh 6109 0 changes=trims` on a later build, beside a whole CI run | PR94: 6 of 30 partitions still began at 0 after 660 s. PR85: one of 29,256 results of the join had a later row | The check was wrong in both. See [below](#seed-6109) |
 | `simulate`, seeds 580, 832, 1206, 1595 and 1927 on `08857d88` | The checker crashed | The fix of [K67](../bugs/bug-K67-checkers-that-excuse-too-much.md) looked up a record's producer in a topic that had been created again. It now comes with the record, and all five pass on that commit |
 
-In seed 6104 the change of the graph began over a minute late. The new workers' check of the stored state kept losing a race with the journal's trims, and tried again only every 12 s. That run has `snapshot-age=6s`. This is not mended.
+In seed 6104 the change of the graph began over a minute late. The new workers' check of the stored state kept losing a race with the journal's trims, and tried again only every 12 s. That run has `snapshot-age=6s`. See [GR4](../bugs/bug-GR4-trial-that-waits-for-a-trimmed-span.md).
 
 ### Seed 6109
 **PR85.** Call 111509 was joined with change 112003, which was sent 132 ms after the call had been acknowledged. That change is one of those with which the check closes time, so it is stamped 30 s ahead.

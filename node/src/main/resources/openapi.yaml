@@ -168,7 +168,8 @@ paths:
       summary: Goes on with an input that has gained partitions, and keeps all state.
       description: >-
         A job does this by itself unless it may have missed a number of partitions, or cannot be sure of each key's order. The answer
-        says which. It is refused if no worker has seen more partitions than the job reads.
+        says which. It is refused if no worker has seen more partitions than the job reads. With `all_producers_use` it
+        only says that nothing more is sent by an older number, so that events need not wait for their keys' old partitions.
       requestBody:
         required: true
         content:

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -79,8 +80,7 @@ public final class Families {
             List<PartitionHistory> histories,
             boolean mayMoveMore) {
         // A swap could keep a range from the worker that has its bytes but does not own it.
-        boolean mayWasteCopies = !mayMoveMore
-                && holdings.stream().anyMatch(holding -> !holding.copies().isEmpty());
+        boolean mayWasteCopies = !mayMoveMore && holdings.stream().anyMatch(Families::hasCopyElsewhere);
         if (mayWasteCopies || histories.stream().noneMatch(Families::canGain)) {
             return plan;
         }
@@ -105,6 +105,10 @@ public final class Families {
             hasSwapped = true;
         }
         return hasSwapped ? search.layout() : plan;
+    }
+
+    private static boolean hasCopyElsewhere(Holding holding) {
+        return holding.copies().stream().anyMatch(copy -> !holding.owner().equals(Optional.of(copy.holder())));
     }
 
     private static boolean canGain(PartitionHistory history) {

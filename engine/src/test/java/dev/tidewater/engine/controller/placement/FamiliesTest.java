@@ -89,9 +89,14 @@ class FamiliesTest {
         double[] bytesPerHash =
                 new SplittableRandom(1).doubles(ids.count(), 9.8, 10.2).toArray();
         holdings = layout.stream()
-                .map(each -> new Holding(each.range(), Optional.of(each.owner()), List.of(), (long)
-                        (bytesPerHash[each.range().partition()]
-                                * each.range().slice().width())))
+                .map(each -> new Holding(
+                        each.range(),
+                        Optional.of(each.owner()),
+                        List.of(),
+                        List.of(),
+                        (long) (bytesPerHash[each.range().partition()]
+                                * each.range().slice().width()),
+                        List.of(new Holding.Copy(each.range().slice(), each.owner()))))
                 .toList();
     }
 
