@@ -3,8 +3,10 @@ package dev.tidewater.verify.sim.clients;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.CommittedOffsets;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Verdict;
@@ -168,8 +170,11 @@ public final class Operator {
                     .filter(range -> range.phase() != RangeStatus.Phase.WAITING)
                     .toList();
             if (parts.stream().mapToLong(part -> part.range().slice().width()).sum() == Keys.HASH_LIMIT) {
-                long offset =
-                        parts.stream().mapToLong(RangeStatus::offset).min().orElseThrow();
+                // Once the topic has grown, other ranges read this partition too.
+                long offset = parts.stream().allMatch(part -> part.sources().isEmpty())
+                        ? parts.stream().mapToLong(RangeStatus::offset).min().orElseThrow()
+                        : CommittedOffsets.in(status.orElseThrow())
+                                .getOrDefault(new Partition(Ledger.INPUT, partition), 0L);
                 LOG.info("trimming input partition {} to {}", partition, offset);
                 cluster.kafka().partitions(Ledger.INPUT).get(partition).trim(offset);
             }
