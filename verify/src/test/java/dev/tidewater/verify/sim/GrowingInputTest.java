@@ -48,7 +48,7 @@ import org.junit.jupiter.api.Test;
 class GrowingInputTest {
     private static final Tallies.Shape UNTIMED = new Tallies.Shape(0, false);
 
-    private final Scenario scenario = Scenario.ofFleet(4);
+    private Scenario scenario = Scenario.ofFleet(4);
     private final World world = World.create(new Dice(1).fork());
     private final GrowthChecker checker = new GrowthChecker(UNTIMED, world.coverage());
     private final List<String> deadLetters = new ArrayList<>();
@@ -56,6 +56,8 @@ class GrowingInputTest {
     private Cluster cluster;
     private Operator operator;
     private GrowthSenders senders;
+    private Predicate<Partition> isReadable = _ -> true;
+    private int endsConfirmed;
 
     @Test
     void itGoesOnByItselfWithinHalfASecond() {
@@ -86,6 +88,66 @@ class GrowingInputTest {
             awaitResults();
             end.run();
         }
+    }
+
+    @Test
+    void noEndsAreConfirmedOnceAllProducersUseTheNewNumberUntilTheNextGrowth() {
+        startTallies();
+        assertThat(sayAllUse(4).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+        grow(6);
+        awaitNoProblem();
+        assertThat(sayAllUse(12).text()).contains("has not followed");
+        assertThat(endsConfirmedForEveryKey()).isPositive();
+
+        assertThat(sayAllUse(6).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        awaitNoProblem();
+        assertThat(endsConfirmedForEveryKey()).as("the last ends").isPositive();
+        assertThat(endsConfirmedForEveryKey()).isZero();
+        IntStream.range(0, 20).forEach(_ -> senders.sendBy(4));
+        awaitResults();
+
+        grow(12);
+        awaitNoProblem();
+        assertThat(endsConfirmedForEveryKey()).isPositive();
+        assertThat(endsConfirmedForEveryKey()).isPositive();
+    }
+
+    @Test
+    void whatWasSentBeforeAllProducersUsedTheNewNumberKeepsItsOrder() {
+        startTallies();
+        grow(8);
+        awaitNoProblem();
+        isReadable = partition -> partition.index() != 1;
+        // A read that is already waiting would still be given the first record.
+        world.timeline().runFor(SECONDS);
+        senders.send(0, senders.keyIn(5));
+        senders.learnNow();
+
+        assertThat(sayAllUse(8).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        world.timeline().runFor(SECONDS);
+        senders.send(0, senders.keyIn(5));
+        world.timeline().runFor(SECONDS);
+        isReadable = _ -> true;
+
+        awaitResults();
+    }
+
+    @Test
+    void aRebalanceHasEachPartitionReadByOneWorker() {
+        scenario = Scenario.ofFleet(12);
+        startTallies();
+        operator.client().command(new Command.Rescale(3), _ -> {});
+        awaitNoProblem();
+        grow(18);
+        awaitNoProblem();
+        assertThat(partitionsReadByAllWorkers()).isGreaterThan(18);
+
+        operator.client().command(new Command.Rebalance(), _ -> {});
+        senders.touchEverything();
+        awaitNoProblem();
+
+        awaitResults();
+        assertThat(partitionsReadByAllWorkers()).isEqualTo(18);
     }
 
     @Test
@@ -355,6 +417,32 @@ class GrowingInputTest {
         assertThat(deadLetters).containsExactly("first", "second");
     }
 
+    private long partitionsReadByAllWorkers() {
+        return operator.status().orElseThrow().workers().stream()
+                .mapToLong(worker -> worker.ranges().stream()
+                        .flatMap(range -> range.sources().stream())
+                        .map(source -> source.partition())
+                        .distinct()
+                        .count())
+                .sum();
+    }
+
+    private int endsConfirmedForEveryKey() {
+        int before = endsConfirmed;
+        senders.touchEverything();
+        awaitResults();
+        return endsConfirmed - before;
+    }
+
+    private boolean passes(String method, Object[] arguments) {
+        endsConfirmed += method.equals("confirmEnd") ? 1 : 0;
+        return !method.equals("readOn") || isReadable.test((Partition) arguments[0]);
+    }
+
+    private RemedyAnswer sayAllUse(int count) {
+        return remedy(new Remedy.FollowInput("", List.of(), Optional.of(count)), true);
+    }
+
     private void startTallies() {
         start(Tallies.job(UNTIMED, scenario.partitioner()));
         cluster.kafka().observe(checker);
@@ -407,6 +495,7 @@ class GrowingInputTest {
                 deadLetters.add(new String(Objects.requireNonNull(entry.value()), StandardCharsets.UTF_8));
             }
         });
+        cluster.tap((_, ports) -> LogTap.around(ports, this::passes));
         cluster.start();
         operator.watch();
         await(
