@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
-# Makes the files of one build in this directory, by running that build. README.md says what they are. It needs kcat and a JDK.
+# Makes the files of one build in this directory, by running that build. README.md says what they are. It needs kcat and a JDK 25.
 #
-#   make.sh COMMIT DISTRIBUTION savepoint JOB
-#   make.sh COMMIT DISTRIBUTION running metering
+#   make.sh RELEASE DISTRIBUTION savepoint JOB
+#   make.sh RELEASE DISTRIBUTION running metering
 set -euo pipefail
 
 [ $# = 4 ] || { sed -n '4,5s/^# */usage: /p' "$0" >&2; exit 2; }
 here=$(cd "$(dirname "$0")" && pwd)
-out=$here/$1 tidewater=$2/tidewater kind=$3 job=$4
+out=$here/$1 tidewater=$2/tidewater lib=$2/lib kind=$3 job=$4
 case $job in
   metering) inputs=readings outputs='usage notices' ;;
   balances) inputs=deposits outputs=balances ;;
+  billing) inputs='billing-tariffs billing-customers billing-usage' outputs='billing-invoices billing-revenue billing-unbilled' ;;
+  orders) inputs='shop.public.customers shop.public.orders' outputs=named-orders ;;
   nexmark) inputs='persons auctions bids' outputs='nexmark-q3 nexmark-q5 nexmark-q8 nexmark-q11' ;;
   nexmark-q3 | nexmark-q8) inputs='persons auctions' outputs=$job ;;
   nexmark-q5 | nexmark-q11) inputs=bids outputs=$job ;;
@@ -21,7 +23,12 @@ cluster=$scratch/cluster
 trap '"$tidewater" down --dir "$cluster" >/dev/null; rm -rf "$scratch"' EXIT
 
 send() {
-  kcat -P -b "$bootstrap" -t "$1" -K $'\t' -X partitioner=murmur2 -X enable.idempotence=true
+  if [ "$1" = billing-customers ]; then
+    # The job joins as of these records' timestamps, so they must be older than its usage.
+    "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dslf4j.internal.verbosity=ERROR -cp "$(printf '%s:' "$lib"/{kafka-clients,slf4j-api}-*.jar)" "$here/SendOld.java" "$bootstrap" "$1"
+  else
+    kcat -P -b "$bootstrap" -t "$1" -K $'\t' -X partitioner=murmur2 -X enable.idempotence=true
+  fi
 }
 
 # A wait that is too short gives other results than the other builds did, which is refused below.

@@ -13,6 +13,7 @@ import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.examples.billing.Billing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -41,20 +42,21 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BundledSavepointsTest {
     private static final String FIRST_RELEASE = "938f2d33";
-    private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be");
+    private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0");
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
-    private static final List<String> UNRELEASED_JOBS = List.of("billing", "orders");
+    private static final Map<String, String> ADDED_IN = Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0");
     private static final int PARTITIONS = 2;
 
     static Stream<Arguments> savepoints() {
         return ServiceLoader.load(JobProvider.class).stream()
                 .map(ServiceLoader.Provider::get)
                 .filter(provider -> provider.getClass().getName().startsWith("dev.tidewater.examples."))
-                .filter(provider -> !UNRELEASED_JOBS.contains(provider.name()))
-                .flatMap(provider -> RELEASES.stream()
-                        .filter(release -> !(release.equals(FIRST_RELEASE)
-                                && provider.name().equals("balances")))
+                .flatMap(provider -> releasesWith(provider.name()).stream()
                         .map(release -> Arguments.of(release, Named.of(provider.name(), provider))));
+    }
+
+    private static List<String> releasesWith(String job) {
+        return RELEASES.subList(RELEASES.indexOf(ADDED_IN.getOrDefault(job, FIRST_RELEASE)), RELEASES.size());
     }
 
     @ParameterizedTest
@@ -68,6 +70,10 @@ class BundledSavepointsTest {
             return Optional.of(new Origin(id, schema, true, Assertions::fail).allowingRepeats());
         });
 
+        if (provider instanceof Billing) {
+            // A savepoint does not hold a broadcast table.
+            sendTheRest(Billing.TARIFFS.topic(), harness);
+        }
         harness.atOnce(() -> job.stages().stream()
                 .filter(stage -> !stage.isInternal())
                 .map(Stage::input)

@@ -63,6 +63,16 @@ class EarlierBuildsIT {
         }
     }
 
+    @Test
+    void soIsOneOfRelease02AtFeatureLevel1() throws Exception {
+        unpack("0.2.0/running-metering.zip", directory);
+        try (TestCluster cluster = new TestCluster(directory)) {
+            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=1").succeeds();
+
+            assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
+        }
+    }
+
     private static void assertGoesOn(TestCluster cluster, List<String> earlierNotices) throws Exception {
         StockKafka kafka = new StockKafka(cluster.status().bootstrap());
         try (var producer = kafka.producer()) {

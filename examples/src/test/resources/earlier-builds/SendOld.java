@@ -1,0 +1,17 @@
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Arguments BOOTSTRAP TOPIC: sends each line's key and value with a timestamp in 1970, which kcat cannot do. */
+class SendOld {
+    public static void main(String[] arguments) throws Exception {
+        Map<String, Object> settings = Map.of("bootstrap.servers", arguments[0]);
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            for (String line = IO.readln(); line != null; line = IO.readln()) {
+                String[] record = line.split("\t", 2);
+                producer.send(new ProducerRecord<>(arguments[1], null, 1L, record[0], record[1])).get();
+            }
+        }
+    }
+}
