@@ -62,3 +62,33 @@ The longest part is `PlantedBugsIT`.
 
 The quick tier alone leaves most of 32 cores idle for three minutes, and each tier built the tree again. CI now builds once, and runs the quick tier in one lane beside the long one.
 The parallel collector saved the simulator 6% of its processor time in one pair of runs, which was not worth another setting.
+
+## The quick tier on two cores
+The tier was meant to take ten minutes on two cores, and had never been timed there. Each column is one run from a fresh clone with an empty Maven cache, on two pinned cores of a machine whose
+other 30 were busy. The libraries came from a nearby mirror. Every test passed in both runs, and neither changed the list of the system's packages.
+
+| | `e981afc6` | `71795298` | what moved to the long tier, unchanged |
+| --- | ---: | ---: | --- |
+| the build | 1:03 | 1:05 | |
+| the real cluster | 5:31 | 0:38 | `LocalClusterIT`. The new `SmallClusterIT` has one rescale and one kill |
+| the simulator | 2:44 | 0:42 | the first seeds of 23 of the 25 workloads |
+| `node` | 2:24 | 0:30 | `WarmUpTest` |
+| `testkit` | 2:13 | 2:11 | `JoinsTest`, `StateModelTest` |
+| `engine` | 1:30 | 0:59 | `BalanceTest`, `SequenceTest`, `CompactorTest` |
+| `examples` | 0:36 | 0:22 | `NexmarkTest`, `OrdersTest` |
+| **the whole command** | **17:27** | **7:51** | |
+
+Two guesses were wrong. The test kit's two classes had taken a quarter of its time in a profile, but moving them gained nothing in this run.
+And without the optimizing compiler, all of the test kit's tests took 3:35 instead of 2:13.
+
+## The demo on two cores
+The demo is the opposite case, since six JVMs compile at once. On fewer than four cores it now runs them with `-XX:TieredStopAtLevel=1`. Every answer was right in all three runs.
+
+| | both compilers, one run | the first alone, two runs |
+| --- | ---: | ---: |
+| the whole demo, s | 207 | 158, 162 |
+| calm p99, ms | 306 | 88, 77 |
+| p99 in the grow's worst second, ms | 3,619 | 363, 444 |
+| the same in the shrink | 404 | 186, 299 |
+
+`tidewater bench` and real nodes keep both compilers. So a short `bench everyday` with everything on two cores still has that slow grow: from a distribution, outside the checkout, it added 7.1 s to p99, with all 121,018 answers right.
