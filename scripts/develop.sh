@@ -16,7 +16,7 @@ build_strictly() {
 lint() {
   locked build_strictly
   if command -v shellcheck >/dev/null; then
-    (cd "$home" && shellcheck -x tidewater .ci/run scripts/* promises/*.sh verify/*.sh)
+    (cd "$home" && shellcheck -x tidewater .ci/run scripts/* promises/*.sh verify/*.sh ./*/src/test/resources/*/make.sh)
   else
     echo "tidewater: found no shellcheck, so the scripts are not checked." >&2
   fi

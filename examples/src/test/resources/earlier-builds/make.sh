@@ -20,15 +20,21 @@ case $job in
 esac
 scratch=$(mktemp -d)
 cluster=$scratch/cluster
-trap '"$tidewater" down --dir "$cluster" >/dev/null; rm -rf "$scratch"' EXIT
+options=(--dir "$cluster" --job "$job" --workers 2 --partitions 2 --worker-heap 256m)
+broker=''
+trap '"$tidewater" down --dir "$cluster" >/dev/null || true; [ -z "$broker" ] || kill -9 "$broker"; rm -rf "$scratch"' EXIT
 
 send() {
-  if [ "$1" = billing-customers ]; then
-    # The job joins as of these records' timestamps, so they must be older than its usage.
-    "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dslf4j.internal.verbosity=ERROR -cp "$(printf '%s:' "$lib"/{kafka-clients,slf4j-api}-*.jar)" "$here/SendOld.java" "$bootstrap" "$1"
-  else
-    kcat -P -b "$bootstrap" -t "$1" -K $'\t' -X partitioner=murmur2 -X enable.idempotence=true
-  fi
+  kcat -P -b "$bootstrap" -t "$1" -K $'\t' -X partitioner=murmur2 -X enable.idempotence=true
+}
+
+# The billing job joins as of its customers' timestamps. Old ones count only if they are there before the job is.
+start_kafka_with_customers() {
+  "$tidewater" broker --dir "$scratch/kafka" --port 17000 --controller-port 17001 >"$scratch/broker.log" 2>&1 &
+  broker=$!
+  "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dslf4j.internal.verbosity=ERROR -cp "$(printf '%s:' "$lib"/{kafka-clients,slf4j-api}-*.jar)" \
+    "$here/SendOld.java" 127.0.0.1:17000 billing-customers <"$here/inputs/billing-customers.old.tsv"
+  options+=(--bootstrap 127.0.0.1:17000 --create-input)
 }
 
 # A wait that is too short gives other results than the other builds did, which is refused below.
@@ -66,6 +72,7 @@ running() {
 }
 
 mkdir -p "$out" "$here/results"
-TIDEWATER_WARM_UP=0 "$tidewater" up --dir "$cluster" --job "$job" --workers 2 --partitions 2 --worker-heap 256m | tee "$scratch/up"
+[ "$job" != billing ] || start_kafka_with_customers
+TIDEWATER_WARM_UP=0 "$tidewater" up "${options[@]}" | tee "$scratch/up"
 bootstrap=$(awk '$1 == "Kafka:" { print $2 }' "$scratch/up")
 "$kind"

@@ -44,7 +44,8 @@ class BundledSavepointsTest {
     private static final String FIRST_RELEASE = "938f2d33";
     private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0");
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
-    private static final Map<String, String> ADDED_IN = Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0");
+    private static final Map<String, String> ADDED_IN =
+            Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0");
     private static final int PARTITIONS = 2;
 
     static Stream<Arguments> savepoints() {

@@ -67,7 +67,8 @@ class EarlierBuildsIT {
     void soIsOneOfRelease02AtFeatureLevel1() throws Exception {
         unpack("0.2.0/running-metering.zip", directory);
         try (TestCluster cluster = new TestCluster(directory)) {
-            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=1").succeeds();
+            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=1")
+                    .succeeds();
 
             assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
         }

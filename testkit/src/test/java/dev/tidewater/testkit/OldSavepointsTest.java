@@ -118,7 +118,11 @@ class OldSavepointsTest {
 
     /** The saved events are in the log too, so a wrong offset would repeat or skip some. */
     private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log) {
-        return layOut(directory, store, log, JOINS);
+        if (directory.endsWith("0.1.0")) {
+            return layOut(directory, store, log, JOINS);
+        }
+        // Later savepoints name their outputs, and their jobs did not stop at them.
+        return layOut(directory, store, log, List.of()).map(Origin::allowingRepeats);
     }
 
     private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log, List<String> vouchedFor) {
