@@ -31,6 +31,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the store holds is damaged, deleted, or no longer needed. */
 class StoredStateTest extends StagedSavepoints {
@@ -524,18 +526,24 @@ class StoredStateTest extends StagedSavepoints {
         assertThat(refusals).anyMatch(why -> why.contains("cannot tell which") && why.contains("new name"));
     }
 
-    @Test
-    void whatAControllerUploadedBeforeItDiedInARepartitioningIsCollected() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatANodeUploadedBeforeItDiedInARepartitioningIsCollected(boolean workersHelp) throws IOException {
         Savepoint savepoint = save();
         endTheJob();
         cluster.kafka().grow(INPUT, 2);
         List<String> orphans = new ArrayList<>();
-        cluster.tap((machine, ports) -> cluster.controllers().contains(machine)
-                ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans))
-                : ports);
+        List<Machine> workers = cluster.workers();
+        List<Machine> uploaders = workersHelp ? workers : cluster.controllers();
+        cluster.tap((machine, ports) ->
+                uploaders.contains(machine) ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans)) : ports);
+        if (!workersHelp) {
+            workers.forEach(Machine::retire);
+        }
 
         startFrom(savepoint);
-        cluster.controllers().forEach(cluster::boot);
+        workers.forEach(Machine::recommission);
+        cluster.machines().forEach(cluster::boot);
         rescaleToOne();
         count(1);
         pass(TEN_MINUTES);
