@@ -15,3 +15,5 @@ jobs:
         with: { distribution: temurin, java-version: 25, cache: maven }
       - run: ./tidewater lint
       - run: ./tidewater test
+      - name: Check that the Javadoc of a release builds
+        run: ./tidewater maven -Prelease -DskipTests -pl api,codecs,engine,testkit package

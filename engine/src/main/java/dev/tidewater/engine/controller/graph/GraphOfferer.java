@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The side of a graph change that has the new code. While its controller stands by, it checks and prepares the new graph, and keeps
- * offering it to the leader. It takes over when the leader has stopped the job for that offer. {@link LoggedGraph} has the steps.
+ * offering it to the leader. It takes over when the leader has stopped the job for that offer. {@link dev.tidewater.engine.controller.log.LoggedGraph} has the steps.
  */
 public final class GraphOfferer {
     private static final Logger LOG = LoggerFactory.getLogger(GraphOfferer.class);

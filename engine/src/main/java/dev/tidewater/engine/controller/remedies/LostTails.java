@@ -31,7 +31,7 @@ import java.util.stream.Stream;
 
 /**
  * Goes on watching what terms that have ended had published, reports the tails that outputs and journals have lost, and handles
- * {@link Remedy.AcceptLoss}. Nothing can bring such a tail back, so a loss stays in the status until an operator has seen it.
+ * {@link dev.tidewater.engine.protocol.Remedy.AcceptLoss}. Nothing can bring such a tail back, so a loss stays in the status until an operator has seen it.
  */
 public final class LostTails implements TruncationMonitor.Holder {
     private static final int TIMEOUTS_PER_SURVEY = 3;

@@ -5,7 +5,7 @@ import dev.tidewater.engine.protocol.store.StoreGuard;
 import java.util.function.Consumer;
 
 /**
- * Handles {@link Remedy.AcceptStore}. A store that was emptied, or restored from a backup, looks just like a missing mount or
+ * Handles {@link dev.tidewater.engine.protocol.Remedy.AcceptStore}. A store that was emptied, or restored from a backup, looks just like a missing mount or
  * an old copy, so only an operator can say that the job is to go on with it.
  */
 public final class StoreAcceptor {

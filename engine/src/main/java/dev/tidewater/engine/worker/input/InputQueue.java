@@ -254,7 +254,7 @@ public final class InputQueue implements RangeInput {
         return readEnds.ends();
     }
 
-    /** For a checkpoint at a position; see {@link SourcePosition#unreadSinceMillis}. */
+    /** For a checkpoint at a position; see {@link dev.tidewater.engine.storage.checkpoint.SourcePosition#unreadSinceMillis}. */
     public long unreadSinceMillis(long position) {
         return appendTimes == null ? 0 : appendTimes.passTo(position);
     }

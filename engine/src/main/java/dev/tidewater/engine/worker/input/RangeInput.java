@@ -62,7 +62,7 @@ public sealed interface RangeInput permits InputQueue, MergedInput {
     /** See {@link Watermark#onAccepted}. */
     void onHeadAccepted();
 
-    /** See {@link WatermarkRule#awaitsCommit}. */
+    /** See {@link dev.tidewater.engine.time.WatermarkRule#awaitsCommit}. */
     boolean awaitsCommit();
 
     /** How far it has come in each source but the home partition. */
