@@ -46,7 +46,7 @@ class OldSavepointsTest {
     private static final List<String> JOINS = List.of("near", "as-of");
 
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0")
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
     void aRestoredJobAnswersAsTheReleaseThatSavedItWentOnTo(String release) throws IOException, URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
@@ -61,7 +61,7 @@ class OldSavepointsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0")
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
     void savedTimersFireAndSavedStateExpiresInProcessingTime(String release) throws URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
@@ -118,7 +118,11 @@ class OldSavepointsTest {
 
     /** The saved events are in the log too, so a wrong offset would repeat or skip some. */
     private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log) {
-        return layOut(directory, store, log, JOINS);
+        if (directory.endsWith("0.1.0")) {
+            return layOut(directory, store, log, JOINS);
+        }
+        // Later savepoints name their outputs, and their jobs did not stop at them.
+        return layOut(directory, store, log, List.of()).map(Origin::allowingRepeats);
     }
 
     private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log, List<String> vouchedFor) {
