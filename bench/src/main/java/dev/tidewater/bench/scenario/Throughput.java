@@ -19,6 +19,9 @@ final class Throughput extends Scenario {
     private static final int ATTEMPTS = 6;
     private static final double STEP_DOWN = 0.8;
 
+    /** The brokers' bytes are counted up to a second late, so the backlog's last would otherwise pass for the held rate's. */
+    private static final Duration LEAD_IN = Duration.ofSeconds(2);
+
     @Option(
             names = "--backlog",
             defaultValue = "" + USUAL_BACKLOG,
@@ -75,6 +78,7 @@ final class Throughput extends Scenario {
         String name = Words.format("%.0f events/s", rate);
         run.announce("Holding " + name);
         run.load().give(new Cue.Live(run.nextMicros(), rate));
+        run.watch("lead-in", Stretch.Kind.WARM_UP, LEAD_IN);
         Stretch stretch = run.watch(name, Stretch.Kind.HOLD, hold);
         run.drain();
         return run.p99Millis(stretch) < Figures.PROMISE_MILLIS;
