@@ -9,7 +9,6 @@ final class ReadRounds {
     private final LongSupplier intervalNanos;
     private final Runnable onDue;
     private long startNanos;
-    private long lateNanos;
     private int readsLeft;
     private boolean isDue;
     private boolean isScheduled;
@@ -27,14 +26,13 @@ final class ReadRounds {
 
     /** Comes before each pass over the queues. */
     void checkTime(long nowNanos) {
-        isDue = nowNanos - startNanos + lateNanos >= intervalNanos();
+        isDue = nowNanos - startNanos >= intervalNanos();
     }
 
     /** Returns whether this pass makes a round. The round begins with the first queue that asks. */
     boolean joinIfDue(long nowNanos) {
         if (isDue && startNanos != nowNanos) {
             startNanos = nowNanos;
-            lateNanos = Boolean.getBoolean("experiment.alignRounds") ? (loop.wallMillis() + 2) * 1_000_000 % intervalNanos() - 2_000_000 : 0;
             readsLeft = 0;
         }
         return isDue;
@@ -43,7 +41,7 @@ final class ReadRounds {
     void awaitNext(long nowNanos) {
         if (!isScheduled) {
             isScheduled = true;
-            loop.schedule(startNanos - lateNanos + intervalNanos() - nowNanos, () -> {
+            loop.schedule(startNanos + intervalNanos() - nowNanos, () -> {
                 isScheduled = false;
                 onDue.run();
             });
