@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,12 +56,19 @@ final class BlockCache {
     }
 
     private final long limitBytes;
+    private final LongSupplier spareBytes;
     private final Map<Place<?>, Entry> entries = new ConcurrentHashMap<>();
     private final Queue<Entry> oldestFirst = new ConcurrentLinkedQueue<>();
     private final Map<Place<?>, Flight> flights = new ConcurrentHashMap<>();
     private final AtomicLong heldBytes = new AtomicLong();
 
     BlockCache(long limitBytes) {
+        this(limitBytes, () -> 0);
+    }
+
+    /** @param spareBytes how far it may go beyond its limit while it finds its entries in use */
+    BlockCache(long limitBytes, LongSupplier spareBytes) {
+        this.spareBytes = spareBytes;
         this.limitBytes = limitBytes;
     }
 
@@ -114,10 +122,17 @@ final class BlockCache {
             if (oldest.used && chances-- > 0) {
                 oldest.used = false;
                 oldestFirst.add(oldest);
+                if (heldBytes.get() <= limitBytes + spareBytes.getAsLong()) {
+                    return;
+                }
             } else {
                 remove(oldest);
             }
         }
+    }
+
+    long freeBytes() {
+        return limitBytes - heldBytes.get();
     }
 
     /** Takes as long as there are entries. */

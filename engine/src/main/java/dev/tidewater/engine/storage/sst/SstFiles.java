@@ -56,13 +56,13 @@ public final class SstFiles {
     private final BlockCache entryFilters;
     private volatile boolean filtersEntries;
 
-    /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again. */
+    /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again, and lend it what they leave. */
     public SstFiles(Disk disk, ObjectStore store, int blockBytes, long cacheBytes) {
         this.disk = disk;
         this.blockBytes = blockBytes;
         this.copies = new Copies(disk, store);
-        this.cache = new BlockCache(cacheBytes);
         this.entryFilters = new BlockCache(cacheBytes);
+        this.cache = new BlockCache(cacheBytes, dev.tidewater.engine.wire.X.B ? entryFilters::freeBytes : () -> 0);
     }
 
     /** Says whether the runs that it begins from now on have {@linkplain EntryFilter filters of entries}. */

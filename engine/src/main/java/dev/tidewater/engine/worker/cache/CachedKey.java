@@ -33,6 +33,7 @@ public final class CachedKey {
     List<PageLoad> loads;
 
     private boolean retained;
+    private boolean staysOpen;
 
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
@@ -110,6 +111,15 @@ public final class CachedKey {
         return retained;
     }
 
+    /** For one of the few keys that gain a page in nearly every step, so that flattening it would only mean opening it again. */
+    public void keepOpen() {
+        staysOpen = true;
+    }
+
+    boolean isRetained() {
+        return retained;
+    }
+
     void dropBulk() {
         if (bulk != null) {
             bulk.drop();
@@ -173,7 +183,7 @@ public final class CachedKey {
     }
 
     private void listIfOpen() {
-        if (!isListedAsOpen && pages != null && isFew(pages)) {
+        if (!isListedAsOpen && !staysOpen && pages != null && isFew(pages)) {
             isListedAsOpen = true;
             share.onOpened(this);
         }
@@ -208,7 +218,7 @@ public final class CachedKey {
         if (pages.pageCount() == 0) {
             pages = null;
             flat = null;
-        } else if (isFew(pages) && writeFlat(pages)) {
+        } else if (!staysOpen && isFew(pages) && writeFlat(pages)) {
             bytesBefore += pages.footprint();
             pages = null;
         } else {

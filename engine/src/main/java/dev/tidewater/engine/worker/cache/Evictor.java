@@ -33,6 +33,11 @@ final class Evictor {
     private long unflushedBytesPassed;
     private boolean isHandKeyUnflushed;
 
+    /** The same for what waiting calls hold. */
+    private long bytesInUse;
+
+    private long bytesInUsePassed;
+
     private boolean sparesWrites;
 
     /** In this round of the hand. */
@@ -106,6 +111,7 @@ final class Evictor {
             } else if (key != null && sweepNextPage(key)) {
                 continue;
             }
+            dev.tidewater.engine.wire.X.n[key==null?3:flat!=null?4:key.isInUse()?5:6]++; //STAT
             if (key != null) {
                 leave(key);
             }
@@ -116,6 +122,8 @@ final class Evictor {
                 rounds++;
                 bytesOnTheWay = 0;
                 sparedBytes = 0;
+                bytesInUse = bytesInUsePassed;
+                bytesInUsePassed = 0;
                 unflushedBytes = unflushedBytesPassed;
                 unflushedBytesPassed = 0;
                 return true;
@@ -134,6 +142,8 @@ final class Evictor {
         if (page.writtenIn > snapshotThrough) {
             unflushedBytesPassed += page.footprint() + (isHandKeyUnflushed ? 0 : key.footprint());
             isHandKeyUnflushed = true;
+        } else if (page.pins > 0) {
+            bytesInUsePassed += page.footprint();
         }
         sweep(key, page);
         return true;
@@ -146,6 +156,7 @@ final class Evictor {
             FlatPages.clearUsedLately(flat);
             return;
         }
+        dev.tidewater.engine.wire.X.n[7]++; //STAT
         for (CachedPage page = key.first(); page != null; page = after(key, page)) {
             sweep(key, page);
         }
@@ -173,9 +184,11 @@ final class Evictor {
             key.dropPacked();
         }
         key.packedLately = false;
+        bytesInUsePassed += key.isRetained() && !isHandKeyUnflushed ? key.footprint() : 0;
         if (key.isUnused()) {
             key.flatten();
             share.account(-key.footprint());
+            dev.tidewater.engine.wire.X.n[8]++; //STAT
             table.removeAt(hand);
         }
     }
@@ -189,9 +202,15 @@ final class Evictor {
                 && !page.passed
                 && CellNames.stateLength(page.until, page.until.length) < page.until.length
                 && (key.hash + rounds) % ROUNDS_ON_THE_WAY != 0
-                && bytesOnTheWay + page.footprint() < share.usedBytes() / 2;
+                && bytesOnTheWay + page.footprint() < (dev.tidewater.engine.wire.X.A ? roomOnTheWay() : share.usedBytes() / 2);
+        dev.tidewater.engine.wire.X.n[stays?9:10]++; //STAT
         bytesOnTheWay += stays ? page.footprint() : 0;
         return stays;
+    }
+
+    /** They leave a quarter to pages that come and go. With none, the hand would race round and evict each load before its call had read it. */
+    private long roomOnTheWay() {
+        return Math.min(share.usedBytes() / 2, share.usedBytes() * 3 / 4 - unflushedBytes - bytesInUse);
     }
 
     private boolean evicts(CachedKey key, CachedPage page) {

@@ -125,8 +125,11 @@ final class PendingCalls {
     /** The timers of one domain that are not under way, about in the order of their turns. */
     List<PendingCall> idleTimers(Timer.Domain domain) {
         List<PendingCall> idle = new ArrayList<>();
+        long watermark = byTimer.isEmpty() || domain != Timer.Domain.EVENT_TIME ? Long.MAX_VALUE : watermark();
         byTimer.forEach((timer, pending) -> {
-            if (pending.phase == PendingCall.Phase.IDLE && timer.timer().domain() == domain) {
+            // One that is not due can only peek, and does that once.
+            boolean canGoOn = !dev.tidewater.engine.wire.X.E || pending.attempts == 0 || timer.timer().atMillis() <= watermark;
+            if (canGoOn && pending.phase == PendingCall.Phase.IDLE && timer.timer().domain() == domain) {
                 idle.add(pending);
             }
         });
