@@ -460,7 +460,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         progressRounds.step();
         marks.sendIfDue();
         InputFetcher inputs = workshop.inputs();
-        CommitScheduler.Intake intake = new CommitScheduler.Intake((dev.tidewater.engine.wire.X.G && more) || inputs.isRoundUnfinished(), more ? inputs.lag() : 0);
+        CommitScheduler.Intake intake = new CommitScheduler.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0);
         workshop.committer().sealIfDue(intake, marks::addToCommit);
         inputs.refill();
         facilities.memory().sweep();

@@ -62,7 +62,7 @@ public final class SstFiles {
         this.blockBytes = blockBytes;
         this.copies = new Copies(disk, store);
         this.entryFilters = new BlockCache(cacheBytes);
-        this.cache = new BlockCache(cacheBytes, dev.tidewater.engine.wire.X.B ? entryFilters::freeBytes : () -> 0);
+        this.cache = new BlockCache(cacheBytes, entryFilters::freeBytes);
     }
 
     /** Says whether the runs that it begins from now on have {@linkplain EntryFilter filters of entries}. */

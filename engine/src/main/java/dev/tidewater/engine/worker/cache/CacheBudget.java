@@ -102,17 +102,15 @@ public final class CacheBudget {
             // At twice the budget, processing waits for memory, so even a little is worth the time.
             boolean isWorthIt = pressure() > 2 || caches.getFirst().isWorthSweeping();
             passedOver = isWorthIt ? 0 : passedOver + 1;
-            dev.tidewater.engine.wire.X.n[pressure()>2?2:pressure()>1.5?1:0]+=isWorthIt?128:0; //STAT
             swept += isWorthIt ? STEPS_PER_VISIT : 0;
             if (!isWorthIt || caches.getFirst().evictor().sweep(STEPS_PER_VISIT)) {
                 caches.addLast(caches.removeFirst());
                 roundsOverBudget += isWorthIt ? 1 : 0;
             }
         }
-        boolean wentRound = dev.tidewater.engine.wire.X.F && roundsOverBudget >= caches.size();
         roundsOverBudget = usedBytes > budgetBytes ? roundsOverBudget : 0;
         boolean wasFutile = usedBefore - usedBytes < (long) swept * MIN_BYTES_PER_STEP;
-        sweepsToSkip = wasFutile && (wentRound || roundsOverBudget > 2L * caches.size()) ? SWEEPS_PER_REST : 0;
+        sweepsToSkip = wasFutile && roundsOverBudget > 2L * caches.size() ? SWEEPS_PER_REST : 0;
     }
 
     /** Writes that held their pages no longer do, so the sweep has something to find. */

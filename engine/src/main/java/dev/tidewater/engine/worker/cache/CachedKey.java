@@ -33,7 +33,6 @@ public final class CachedKey {
     List<PageLoad> loads;
 
     private boolean retained;
-    private boolean staysOpen;
 
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
@@ -111,11 +110,6 @@ public final class CachedKey {
         return retained;
     }
 
-    /** For one of the few keys that gain a page in nearly every step, so that flattening it would only mean opening it again. */
-    public void keepOpen() {
-        staysOpen = true;
-    }
-
     boolean isRetained() {
         return retained;
     }
@@ -183,7 +177,7 @@ public final class CachedKey {
     }
 
     private void listIfOpen() {
-        if (!isListedAsOpen && !staysOpen && pages != null && isFew(pages)) {
+        if (!isListedAsOpen && pages != null && isFew(pages)) {
             isListedAsOpen = true;
             share.onOpened(this);
         }
@@ -218,7 +212,7 @@ public final class CachedKey {
         if (pages.pageCount() == 0) {
             pages = null;
             flat = null;
-        } else if (!staysOpen && isFew(pages) && writeFlat(pages)) {
+        } else if (isFew(pages) && writeFlat(pages)) {
             bytesBefore += pages.footprint();
             pages = null;
         } else {

@@ -111,7 +111,6 @@ final class Evictor {
             } else if (key != null && sweepNextPage(key)) {
                 continue;
             }
-            dev.tidewater.engine.wire.X.n[key==null?3:flat!=null?4:key.isInUse()?5:6]++; //STAT
             if (key != null) {
                 leave(key);
             }
@@ -156,7 +155,6 @@ final class Evictor {
             FlatPages.clearUsedLately(flat);
             return;
         }
-        dev.tidewater.engine.wire.X.n[7]++; //STAT
         for (CachedPage page = key.first(); page != null; page = after(key, page)) {
             sweep(key, page);
         }
@@ -188,7 +186,6 @@ final class Evictor {
         if (key.isUnused()) {
             key.flatten();
             share.account(-key.footprint());
-            dev.tidewater.engine.wire.X.n[8]++; //STAT
             table.removeAt(hand);
         }
     }
@@ -202,8 +199,7 @@ final class Evictor {
                 && !page.passed
                 && CellNames.stateLength(page.until, page.until.length) < page.until.length
                 && (key.hash + rounds) % ROUNDS_ON_THE_WAY != 0
-                && bytesOnTheWay + page.footprint() < (dev.tidewater.engine.wire.X.A ? roomOnTheWay() : share.usedBytes() / 2);
-        dev.tidewater.engine.wire.X.n[stays?9:10]++; //STAT
+                && bytesOnTheWay + page.footprint() < roomOnTheWay();
         bytesOnTheWay += stays ? page.footprint() : 0;
         return stays;
     }

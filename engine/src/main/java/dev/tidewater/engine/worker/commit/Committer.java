@@ -389,7 +389,7 @@ public final class Committer {
 
         Optional<Commit> carrying = carryIfDue(commit);
         Commit written = carrying.orElse(commit);
-        byte[] record = JournalRecord.FORMAT.encodeAt(context.features().level(), dev.tidewater.engine.wire.X.H ? withoutResults(written) : written, payloadBytes(written));
+        byte[] record = JournalRecord.FORMAT.encodeAt(context.features().level(), written, payloadBytes(written));
         recoveryPoints.onSealed(record.length);
         context.tally().journalBytes += record.length;
         AbsenceProof sent = AbsenceProof.now(context.ports());
@@ -413,11 +413,6 @@ public final class Committer {
             wake.run();
         });
         wake.run();
-    }
-
-    /** Unsafe: nobody but this worker can publish the results. It measures the most that not storing them twice could gain. */
-    private static Commit withoutResults(Commit c) {
-        return new Commit(c.term(), c.number(), c.publishedThrough(), c.restatement(), c.sections(), c.outputs().stream().map(b -> new JournalRecord.OutputBatch(b.partition(), b.firstSequence(), b.count(), new byte[0], b.floor())).toList(), c.silentOutputs(), c.outputEnds(), c.receipts(), c.address(), c.lateCopies(), c.backlog());
     }
 
     private Optional<Commit> carryIfDue(Commit commit) {

@@ -127,8 +127,6 @@ final class CallRunner {
     private boolean loadsBeforeStart(PendingCall pending) {
         if (pending.coldStart == null && pending.key.cached.isCold()) {
             pending.coldStart = (pending.work instanceof OfEvent ? missesOfEvents : missesOfTimers).newCall();
-        } else if (dev.tidewater.engine.wire.X.D && pending.coldStart == null && pending.work instanceof OfTimer && !isHead.test(pending)) {
-            pending.coldStart = missesOfTimers.newCallOnPartOfAKey();
         }
         List<PageQuery> queries =
                 pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(cache, pending.key.cached);

@@ -128,8 +128,10 @@ final class PendingCalls {
         long watermark = byTimer.isEmpty() || domain != Timer.Domain.EVENT_TIME ? Long.MAX_VALUE : watermark();
         byTimer.forEach((timer, pending) -> {
             // One that is not due can only peek, and does that once.
-            boolean canGoOn = !dev.tidewater.engine.wire.X.E || pending.attempts == 0 || timer.timer().atMillis() <= watermark;
-            if (canGoOn && pending.phase == PendingCall.Phase.IDLE && timer.timer().domain() == domain) {
+            boolean canGoOn = pending.attempts == 0 || timer.timer().atMillis() <= watermark;
+            if (canGoOn
+                    && pending.phase == PendingCall.Phase.IDLE
+                    && timer.timer().domain() == domain) {
                 idle.add(pending);
             }
         });

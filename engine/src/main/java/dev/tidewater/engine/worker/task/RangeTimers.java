@@ -162,7 +162,6 @@ final class RangeTimers {
 
     private void addWrites(int grain) {
         CachedKey holder = cache.key(KeyGroups.keyOf(grain));
-        if (dev.tidewater.engine.wire.X.C) holder.keepOpen();
         holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
     }
 

@@ -7,7 +7,6 @@ import dev.tidewater.engine.worker.cache.RangeCache;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Foresees where a call will miss on a key of which memory has nothing. After a move or a failover, and when a window closes, nearly
@@ -31,12 +30,6 @@ final class UsualMisses {
     OfCall newCall() {
         callsSinceSample = (callsSinceSample + 1) % CALLS_PER_SAMPLE;
         return new OfCall(callsSinceSample == 0 ? List.of() : usual);
-    }
-
-    /** For a call on a key of which memory has some pages, as when a window's newest pane is not flushed yet. It would make a poor sample. */
-    @Nullable
-    OfCall newCallOnPartOfAKey() {
-        return usual.isEmpty() ? null : new OfCall(usual);
     }
 
     private void onSample(List<PageQuery> misses) {

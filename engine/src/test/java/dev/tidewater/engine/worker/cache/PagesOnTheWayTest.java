@@ -30,6 +30,7 @@ class PagesOnTheWayTest {
     private final Random random = new Random(1);
     private long commit;
     private int misses;
+    private boolean flushes = true;
 
     @Test
     void pagesThatAreUsedOnceDoNotPushOutTheReadAheadOfKeysThatWalk() {
@@ -51,6 +52,29 @@ class PagesOnTheWayTest {
         }
 
         assertThat(missesOfStep(1)).isEqualTo(2 * KEYS);
+    }
+
+    @Test
+    void theyLeaveRoomForOtherPagesWhenUnflushedWritesTakeHalfTheCache() {
+        missesOfStep(0);
+        for (int key = 0; key < KEYS; key++) {
+            call(key, map -> map.get(1_000L));
+            call(key, map -> map.get(2_000L));
+        }
+        WriteSet unflushed = new WriteSet();
+        unflushed.put(CellNames.startOf("value"), new byte[1_600 * KEYS]);
+        cache.apply(cache.key(new byte[1]), unflushed, ++commit);
+        flushes = false;
+
+        for (int round = 0; round < 10; round++) {
+            misses = 0;
+            for (int key = 0; key < KEYS / 2; key++) {
+                long at = 100 + key;
+                call(KEYS + key, map -> map.get(at));
+            }
+        }
+
+        assertThat(misses).isLessThan(KEYS / 10);
     }
 
     /** Each key reads on at two places, and at one of them deletes what it has read. */
@@ -78,7 +102,9 @@ class PagesOnTheWayTest {
         function.accept(access.state(MAP));
         cache.apply(key, access.writes(), ++commit);
         prefetches.add(key, access.prefetches());
-        cache.snapshotHolds(commit);
+        if (flushes) {
+            cache.snapshotHolds(commit);
+        }
         memory.sweep();
     }
 
