@@ -5,6 +5,8 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.ProcessorTime;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -89,6 +91,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     @Override
     public long wallMillis() {
         return System.currentTimeMillis();
+    }
+
+    @Override
+    public long phaseNanos(long periodNanos) {
+        return Math.floorMod(ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()), periodNanos);
     }
 
     @Override

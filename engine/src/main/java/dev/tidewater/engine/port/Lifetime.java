@@ -68,6 +68,11 @@ public final class Lifetime {
         }
 
         @Override
+        public long phaseNanos(long periodNanos) {
+            return outer.loop().phaseNanos(periodNanos);
+        }
+
+        @Override
         public boolean hasIdleCore() {
             return outer.loop().hasIdleCore();
         }

@@ -38,6 +38,11 @@ public interface Loop {
     /** Time of day. It may jump. */
     long wallMillis();
 
+    /** How long ago the time of day was a multiple of a period, so that machines can act together. It is 0 if they need not. */
+    default long phaseNanos(long periodNanos) {
+        return 0;
+    }
+
     /**
      * Runs an action after a delay, and after the answers and messages that are already waiting. Actions that fall due
      * at the same time run in the order scheduled.

@@ -126,7 +126,10 @@ public final class InputFetcher {
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
         this.budget = new InputBudget(settings);
-        this.rounds = new ReadRounds(ports.loop(), roundNanos, this::refill);
+        // What one stage sends the next would always just miss an aligned round.
+        boolean hasNoHops =
+                layout.inputs().stream().allMatch(input -> topics.useOf(input.topic()) == TopicUse.EXTERNAL);
+        this.rounds = new ReadRounds(ports.loop(), roundNanos, /* isAligned= */ hasNoHops, this::refill);
         this.hops = rounds;
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();
@@ -150,7 +153,7 @@ public final class InputFetcher {
 
     /** Gives the topics between stages rounds of their own, whenever this is less than the time between the others. */
     public void readHopsEvery(LongSupplier hopNanos) {
-        hops = new ReadRounds(ports.loop(), hopNanos, this::refill);
+        hops = new ReadRounds(ports.loop(), hopNanos, /* isAligned= */ false, this::refill);
     }
 
     /** Says which stages take tombstones. Even if they accept compaction, they do not accept the loss of one. */

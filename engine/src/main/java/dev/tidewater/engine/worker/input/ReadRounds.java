@@ -3,17 +3,28 @@ package dev.tidewater.engine.worker.input;
 import dev.tidewater.engine.port.Loop;
 import java.util.function.LongSupplier;
 
-/** Gathers the reads at the end of the log into rounds, which makes for fewer, fuller fetches. */
+/**
+ * Gathers the reads at the end of the log into rounds, which makes for fewer, fuller fetches.
+ *
+ * <p>Rounds that are <em>aligned</em> begin at the same times of day on all workers. Their commits then reach a broker together, and its followers
+ * copy them in one fetch. See journal/decisions/broker-cpu.md.
+ */
 final class ReadRounds {
     private final Loop loop;
     private final LongSupplier intervalNanos;
+    private final boolean isAligned;
     private final Runnable onDue;
     private long startNanos;
+
+    /** How long after its proper time the latest round began. */
+    private long lateNanos;
+
     private int readsLeft;
     private boolean isDue;
     private boolean isScheduled;
 
-    ReadRounds(Loop loop, LongSupplier intervalNanos, Runnable onDue) {
+    ReadRounds(Loop loop, LongSupplier intervalNanos, boolean isAligned, Runnable onDue) {
+        this.isAligned = isAligned;
         this.loop = loop;
         this.intervalNanos = intervalNanos;
         this.onDue = onDue;
@@ -26,13 +37,14 @@ final class ReadRounds {
 
     /** Comes before each pass over the queues. */
     void checkTime(long nowNanos) {
-        isDue = nowNanos - startNanos >= intervalNanos();
+        isDue = nanosUntilNext(nowNanos) <= 0;
     }
 
     /** Returns whether this pass makes a round. The round begins with the first queue that asks. */
     boolean joinIfDue(long nowNanos) {
         if (isDue && startNanos != nowNanos) {
             startNanos = nowNanos;
+            lateNanos = isAligned && intervalNanos() > 0 ? lateness(intervalNanos()) : 0;
             readsLeft = 0;
         }
         return isDue;
@@ -41,7 +53,7 @@ final class ReadRounds {
     void awaitNext(long nowNanos) {
         if (!isScheduled) {
             isScheduled = true;
-            loop.schedule(startNanos + intervalNanos() - nowNanos, () -> {
+            loop.schedule(nanosUntilNext(nowNanos), () -> {
                 isScheduled = false;
                 onDue.run();
             });
@@ -65,5 +77,18 @@ final class ReadRounds {
 
     boolean isInFirstQuarter() {
         return loop.nanos() - startNanos < intervalNanos() / 4;
+    }
+
+    private long nanosUntilNext(long nowNanos) {
+        return startNanos - lateNanos + intervalNanos() - nowNanos;
+    }
+
+    /** A round that is far out of step comes back over several, since commits cannot follow each other much sooner. */
+    private long lateness(long periodNanos) {
+        long phaseNanos = loop.phaseNanos(periodNanos);
+        // The two clocks drift, so a round can also be slightly early.
+        return phaseNanos > periodNanos - periodNanos / 16
+                ? phaseNanos - periodNanos
+                : Math.min(phaseNanos, periodNanos / 4);
     }
 }
