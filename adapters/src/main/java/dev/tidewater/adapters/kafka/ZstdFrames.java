@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.kafka;
 
+import com.github.luben.zstd.EndDirective;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
@@ -27,8 +28,15 @@ final class ZstdFrames implements BatchCompressor, AutoCloseable {
     /** Shorter matches, as among digits, cost time and save nothing. */
     private static final int SMALL_MIN_MATCH = 6;
 
+    /** Each block has its own codes for bytes. A commit has binary cells and then textual results, and one set for both costs it 5% more. */
+    private static final int BLOCK_BYTES = 16 << 10;
+
     private static final int LEVELS_OWN = 0;
     private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSORS = ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+    // zstd ends a block on demand only in buffers outside the heap.
+    private final ByteBuffer plainBlock = ByteBuffer.allocateDirect(BLOCK_BYTES);
+    private final ByteBuffer packedBlock = ByteBuffer.allocateDirect(2 * BLOCK_BYTES);
 
     private @Nullable ZstdCompressCtx context;
 
@@ -75,9 +83,29 @@ final class ZstdFrames implements BatchCompressor, AutoCloseable {
         }
         context.setHashLog(length <= SMALL_BYTES ? SMALL_HASH_LOG : LEVELS_OWN)
                 .setMinMatch(length <= SMALL_BYTES ? SMALL_MIN_MATCH : LEVELS_OWN);
+        if (length > BLOCK_BYTES && length <= SMALL_BYTES) {
+            writeInBlocks(context, source, offset, length, out);
+            return;
+        }
         int packed = context.compressByteArray(
                 out.array(), out.arrayOffset() + out.position(), out.remaining(), source, offset, length);
         out.position(out.position() + packed);
+    }
+
+    private void writeInBlocks(ZstdCompressCtx stream, byte[] source, int offset, int length, ByteBuffer out) {
+        stream.setPledgedSrcSize(length);
+        for (int done = 0; done < length; done += BLOCK_BYTES) {
+            plainBlock
+                    .clear()
+                    .put(source, offset + done, Math.min(BLOCK_BYTES, length - done))
+                    .flip();
+            EndDirective end = done + BLOCK_BYTES < length ? EndDirective.FLUSH : EndDirective.END;
+            boolean isFlushed;
+            do {
+                isFlushed = stream.compressDirectByteBufferStream(packedBlock.clear(), plainBlock, end);
+                out.put(packedBlock.flip());
+            } while (!isFlushed);
+        }
     }
 
     @Override
