@@ -5,6 +5,7 @@ import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.adapters.transport.TcpNetwork;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
@@ -45,9 +46,14 @@ final class OneWorker implements AutoCloseable {
     private final MemoryLog log = new MemoryLog(loop, 1, topic -> topic.startsWith("tidewater."));
     private final Client client;
     private final Worker worker;
+
+    /** Also the number of its only partition. */
+    private final int eventsStage;
+
     private long sent;
 
     OneWorker(Job job, long cacheBytes) throws IOException, InterruptedException {
+        eventsStage = job.stages().stream().map(Stage::input).toList().indexOf(Patterns.EVENTS);
         Settings settings = Overrides.apply(Settings.DEFAULTS, List.of("cache-bytes=" + cacheBytes));
         Ports ofController = ports("controller");
         Ports ofWorker = ports("worker");
@@ -96,7 +102,7 @@ final class OneWorker implements AutoCloseable {
     }
 
     private boolean hasCaughtUp(List<RangeStatus> ranges) {
-        return ranges.stream().anyMatch(range -> range.offset() >= sent)
+        return ranges.stream().anyMatch(range -> range.range().partition() == eventsStage && range.offset() >= sent)
                 && ranges.stream().allMatch(range -> range.lag() == 0);
     }
 
