@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.Page;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,16 @@ final class Evictor {
     /** A key of this size gives up the pages that it has walked past, rather than take a larger array. */
     private static final int ROOMY_KEY_BYTES = 2048;
 
-    /** In one of so many rounds a key loses even the pages on its way, since it may have stopped for good. */
+    /** A key that has had no event in so many rounds loses even the pages on its way, since it may have stopped for good. */
     private static final int ROUNDS_ON_THE_WAY = 256;
+
+    private static final double SHARE_OF_WHOLE_PAGES_AHEAD = 0.5;
+    private static final double SHARE_OF_ALL_PAGES_AHEAD = 0.7;
+
+    /** A page that is cut short keeps from this much to twice as much, or else all keys would run out together. */
+    private static final int MIN_SHORT_BYTES = 96;
+
+    private static final int MAX_SHORT_BYTES = 256;
 
     private final KeyTable table;
     private final CacheShare share;
@@ -45,6 +54,9 @@ final class Evictor {
 
     private long bytesOnTheWay;
     private int rounds;
+
+    /** {@link #snapshotThrough} as each of the latest rounds ended. */
+    private final long[] snapshotByRound = new long[ROUNDS_ON_THE_WAY];
 
     Evictor(KeyTable table, CacheShare share) {
         this.table = table;
@@ -118,7 +130,7 @@ final class Evictor {
             isHandKeyUnflushed = false;
             hand = (hand + 1) % table.capacity();
             if (hand == 0) {
-                rounds++;
+                snapshotByRound[Math.floorMod(rounds++, ROUNDS_ON_THE_WAY)] = snapshotThrough;
                 bytesOnTheWay = 0;
                 sparedBytes = 0;
                 bytesInUse = bytesInUsePassed;
@@ -151,7 +163,9 @@ final class Evictor {
     private void sweepFlat(CachedKey key, byte[] flat) {
         int writtenBytes = FlatPages.bytesWrittenAfter(flat, snapshotThrough);
         unflushedBytesPassed += writtenBytes > 0 ? writtenBytes + key.footprint() : 0;
-        if (!FlatPages.hasIdlePage(flat, snapshotThrough)) {
+        int idleBytes = FlatPages.idleBytesAhead(flat, snapshotThrough);
+        if (idleBytes == 0
+                || (idleBytes != FlatPages.UNKNOWN && takeRoomAhead(key, idleBytes, SHARE_OF_WHOLE_PAGES_AHEAD))) {
             FlatPages.clearUsedLately(flat);
             return;
         }
@@ -174,7 +188,19 @@ final class Evictor {
     }
 
     private void sweep(CachedKey key, CachedPage page) {
-        share.account(evicts(key, page) ? -key.remove(page) : 0);
+        if (!evicts(key, page)) {
+            return;
+        }
+        share.account(-key.remove(page));
+        int bytes = shortBytesOf(key);
+        if (page.liesAhead()
+                && !isShort(page)
+                && takeRoomAhead(key, CachedPage.wayBytes(bytes), SHARE_OF_ALL_PAGES_AHEAD)) {
+            Page part = share.memory.export.atCursor(key, page, bytes);
+            if (part.cells().length <= MAX_SHORT_BYTES) {
+                share.account(key.add(page.shortenedTo(part, share.memory.editor.names)));
+            }
+        }
     }
 
     private void leave(CachedKey key) {
@@ -192,21 +218,38 @@ final class Evictor {
 
     /**
      * A key may step through a map only once in many minutes. If pages that are used once pushed out its read-ahead meanwhile, all keys
-     * would miss at their next step, together. So such pages may keep half of the cache, unless their map ends in them.
+     * would miss at their next step, together. So such pages may keep half of the cache, unless their map ends in them. Beyond that they
+     * are cut short, which costs their keys an earlier prefetch and no miss.
      */
     private boolean staysOnTheWay(CachedKey key, CachedPage page) {
-        boolean stays = page.isOnTheWay
-                && !page.passed
-                && CellNames.stateLength(page.until, page.until.length) < page.until.length
-                && (key.hash + rounds) % ROUNDS_ON_THE_WAY != 0
-                && bytesOnTheWay + page.footprint() < roomOnTheWay();
-        bytesOnTheWay += stays ? page.footprint() : 0;
-        return stays;
+        double limit = isShort(page) ? SHARE_OF_ALL_PAGES_AHEAD : SHARE_OF_WHOLE_PAGES_AHEAD;
+        return page.liesAhead() && takeRoomAhead(key, CachedPage.wayBytes(page.cells.length), limit);
     }
 
-    /** They leave a quarter to pages that come and go. With none, the hand would race round and evict each load before its call had read it. */
-    private long roomOnTheWay() {
-        return Math.min(share.usedBytes() / 2, share.usedBytes() * 3 / 4 - unflushedBytes - bytesInUse);
+    private boolean takeRoomAhead(CachedKey key, int bytes, double shareOfCache) {
+        boolean hasStopped = (key.hash + rounds) % ROUNDS_ON_THE_WAY == 0
+                && key.lastCommit() <= snapshotByRound[Math.floorMod(rounds, ROUNDS_ON_THE_WAY)];
+        boolean hasRoom =
+                !hasStopped && bytesOnTheWay + bytes < Math.min(shareOfCache * share.usedBytes(), roomAhead());
+        bytesOnTheWay += hasRoom ? bytes : 0;
+        return hasRoom;
+    }
+
+    private static boolean isShort(CachedPage page) {
+        return page.cells.length <= MAX_SHORT_BYTES;
+    }
+
+    private static int shortBytesOf(CachedKey key) {
+        return MIN_SHORT_BYTES + key.hash % MIN_SHORT_BYTES;
+    }
+
+    /**
+     * Pages ahead give way twice as fast as writes and calls grow beyond a quarter of the cache. Otherwise nothing would be left for pages
+     * that come and go, and the hand would race round and evict each load before its call had read it.
+     */
+    private long roomAhead() {
+        long excessBytes = unflushedBytes + bytesInUse - share.usedBytes() / 4;
+        return share.usedBytes() * 3 / 4 - 2 * excessBytes;
     }
 
     private boolean evicts(CachedKey key, CachedPage page) {
