@@ -116,6 +116,10 @@ public final class CachedKey {
         return retained;
     }
 
+    boolean isRetained() {
+        return retained;
+    }
+
     void dropBulk() {
         if (bulk != null) {
             bulk.drop();
