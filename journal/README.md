@@ -90,6 +90,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [What a miss costs the events around it](decisions/around-a-miss.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Moves in turns](decisions/moves-in-turns.md)
+- [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md), and [its cost at a steady rate](decisions/cost-at-a-steady-rate.md)
 
 ## Operating
