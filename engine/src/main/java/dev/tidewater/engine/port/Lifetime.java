@@ -68,6 +68,11 @@ public final class Lifetime {
         }
 
         @Override
+        public long phaseNanos(long periodNanos) {
+            return outer.loop().phaseNanos(periodNanos);
+        }
+
+        @Override
         public boolean hasIdleCore() {
             return outer.loop().hasIdleCore();
         }
@@ -219,6 +224,11 @@ public final class Lifetime {
         @Override
         public void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
             outer.log().timeFollowers(topic, partitions, whileAlive(then));
+        }
+
+        @Override
+        public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+            outer.log().confirmEnd(partition, whileAlive(then));
         }
 
         @Override

@@ -34,6 +34,12 @@ public final class CachedKey {
 
     private boolean retained;
 
+    /** Whether it has had pages {@linkplain CachedPage#isOnTheWay on its way}. */
+    boolean walks;
+
+    /** How often the clock has passed it since it last found a page in use. */
+    short idleRounds;
+
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
 
@@ -107,6 +113,10 @@ public final class CachedKey {
     /** Thousands of keys can have calls waiting, and each step would otherwise look at them all. Returns whether this is one. */
     boolean unlistWhileRetained() {
         isListedAsOpen &= !retained;
+        return retained;
+    }
+
+    boolean isRetained() {
         return retained;
     }
 
@@ -222,6 +232,7 @@ public final class CachedKey {
         byte[] taken = Objects.requireNonNull(old.flat());
         flat = moves ? taken : taken.clone();
         old.flat = moves ? null : taken;
+        walks = old.walks;
         FlatPages.markAsLoaded(flat);
         return flat.length;
     }
