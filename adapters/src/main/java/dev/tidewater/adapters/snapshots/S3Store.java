@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.snapshots;
 
-import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.engine.port.Disk;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,7 +43,7 @@ final class S3Store implements OpenStore {
     /** The most that S3 takes or copies in one request. */
     private static final long MAX_REQUEST_BYTES = 5L << 30;
 
-    /** Single events make many small reads, which must leave the engine its core. Larger ones bring what all events wait for. */
+    /** Single events make many small reads, whose cost is that of the request. Larger ones bring what all events wait for. */
     private static final int SMALL_READ_BYTES = 256 << 10;
 
     private static final int MAX_DELETIONS = 1_000;
@@ -58,11 +58,12 @@ final class S3Store implements OpenStore {
     private final Patience reads = new Patience(READ_PATIENCE, System::nanoTime);
     private final Patience writes = new Patience(WRITE_PATIENCE, System::nanoTime);
     private final Throttling throttling = new Throttling(System::nanoTime);
-    private final HedgedReads smallReads = new HedgedReads(
-            LowPriority.of(Thread.ofPlatform().name("store-read-", 0).daemon().factory()));
+    private final HedgedReads smallReads =
+            new HedgedReads(Thread.ofPlatform().name("store-read-", 0).daemon().factory());
     private final HedgedReads largeReads =
             new HedgedReads(Thread.ofPlatform().name("store-fetch-", 0).daemon().factory());
     private final S3Client s3;
+    private final PresignedReads presigned;
     private final String bucket;
     private final String keyPrefix;
     private final String server;
@@ -71,6 +72,7 @@ final class S3Store implements OpenStore {
     private S3Store(S3Location location, @Nullable URI endpoint) {
         this.s3 = S3Clients.build(endpoint, location.region(), throttling::onRefused);
         this.bucket = location.bucket();
+        this.presigned = S3Clients.presignedReadsBeside(s3, endpoint, bucket, throttling::onRefused);
         this.keyPrefix = location.prefix();
         this.server = endpoint == null ? "" : " at " + endpoint;
         // A spread store gets its speed from its many servers. Each has one disk, on which it would copy the parts to
@@ -127,10 +129,16 @@ final class S3Store implements OpenStore {
             // HTTP cannot ask for an empty range.
             return new byte[0];
         }
+        String range = "bytes=" + position + "-" + (position + length - 1);
+        Optional<byte[]> quick =
+                length <= SMALL_READ_BYTES ? presigned.read(keyPrefix + name, range, length) : Optional.empty();
+        if (quick.isPresent()) {
+            return quick.get();
+        }
         GetObjectRequest request = GetObjectRequest.builder()
                 .bucket(bucket)
                 .key(keyPrefix + name)
-                .range("bytes=" + position + "-" + (position + length - 1))
+                .range(range)
                 .overrideConfiguration(within(reads, length))
                 .build();
         byte[] bytes = call(reads, "read", name, () -> readAgainIfCut(request, length));
@@ -212,6 +220,7 @@ final class S3Store implements OpenStore {
     public void close() {
         smallReads.close();
         largeReads.close();
+        presigned.close();
         s3.close();
     }
 
