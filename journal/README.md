@@ -91,6 +91,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Moves in turns](decisions/moves-in-turns.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md), and [its cost at a steady rate](decisions/cost-at-a-steady-rate.md)
+- [Why the first version was cheaper, and storing results once](decisions/cost-against-the-first-version.md); [the brokers' CPU](decisions/broker-cpu.md); [a cache that is a tenth of the state](decisions/small-caches.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)

@@ -1,7 +1,7 @@
 # Why an event costs three times as much at a steady rate
 
 An event cost a worker about 6 µs in a backlog, and about 20 at a steady 15,000 a second. We aimed at 3 and 8 µs, and **missed both**.
-[The benchmarks](../../docs/benchmarks.md#the-cost-of-an-event) have the result: an eighth less at the steady rate, and a fifth less with the plain job.
+From `45f636bb` to `6c569647`, the medians of three runs at the steady rate went from 20.9 to 18.3 µs, and from 24.1 to 19.6 with the plain job. In a backlog they went from 7.4 to 6.8, and from 12.0 to 9.3.
 
 ## The account
 This is one worker of `45f636bb` on two cores of a busy machine, in the second half minute of steady traffic, with 200,000 meters and the bundled job.
