@@ -28,7 +28,7 @@ class PagesOnTheWayTest {
 
     private final CacheBudget memory = new CacheBudget(3_300L * KEYS);
     private final RangeCache cache = new RangeCache(memory, (query, _, _, then) -> then.accept(List.of(read(query))));
-    private final Prefetches prefetches = new Prefetches(cache, () -> true);
+    private final Prefetches prefetches = new Prefetches(cache, _ -> true, () -> true);
     private final StateAccess access = new StateAccess(new StateAccess.Shared(), this::await);
     private final Random random = new Random(1);
     private long commit;
@@ -52,13 +52,29 @@ class PagesOnTheWayTest {
         keys = 2 * KEYS;
         missesOfStep(0);
         for (int step = 1; step < 12; step++) {
-            for (int index = 0; index < keys; index++) {
-                cache.key(Codecs.STRING.encode("k" + index)).mark(commit, -1, -1);
-            }
             churn(20 * KEYS);
             assertThat(memory.pressure()).isLessThan(1.01);
             assertThat(missesOfStep(step)).as("misses in step %d", step).isLessThan(KEYS / 4);
         }
+    }
+
+    @Test
+    void readAheadDoesNotPushOutTheCellsThatItsKeysUsedLast() {
+        keys = 2 * KEYS;
+        missesOfStep(0);
+        for (int key = 0; key < keys; key++) {
+            call(key, map -> map.put(9_000L, "now"));
+            call(key, map -> assertThat(map.get(9_000L)).isNotNull());
+        }
+        for (int round = 0; round < 3; round++) {
+            assertThat(cache.evictor().sweep(Integer.MAX_VALUE)).isTrue();
+        }
+
+        misses = 0;
+        for (int key = 0; key < keys; key++) {
+            call(key, map -> assertThat(map.get(9_000L)).isNotNull());
+        }
+        assertThat(misses).isLessThan(keys / 10);
     }
 
     @Test
