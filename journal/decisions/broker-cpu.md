@@ -26,6 +26,8 @@ Clocks that disagree lose only the saving. A job with a `keyBy` is not aligned, 
 The worst second's p99 was 99, 44 and 44 ms against 67, 43 and 44. The host withheld about a tenth of its time in the first pair.
 
 ## Not done
-- Only four workers were aligned. Hundreds would reach each broker within a millisecond or two, and that was not measured.
+- Only four workers with 12 partitions were measured. On paper, 320 aligned workers would send each of 24 brokers 40 fetches, 13 commits and 40 outputs in three bursts, with under 1 MB in all.
+  At our share of 17 µs an event that is 53 ms of CPU, or about 7 ms of queueing on eight cores. It would save little, since a broker with 2,000 writes a second already copies several in each fetch.
+  So only jobs with up to 64 partitions are aligned.
 - The simulator's loops have no phase, so its rounds are not aligned. `ReadRoundsTest` and every test with real processes cover it.
 - A commit writes to each broker that leads one of its output partitions. Placing ranges by those leaders would make that two writes in place of four here. It would compete with placing them by load and by bytes, and was not built.

@@ -126,10 +126,7 @@ public final class InputFetcher {
         this.onInput = onInput;
         this.queueBytes = settings.commitBytes();
         this.budget = new InputBudget(settings);
-        // What one stage sends the next would always just miss an aligned round.
-        boolean hasNoHops =
-                layout.inputs().stream().allMatch(input -> topics.useOf(input.topic()) == TopicUse.EXTERNAL);
-        this.rounds = new ReadRounds(ports.loop(), roundNanos, /* isAligned= */ hasNoHops, this::refill);
+        this.rounds = new ReadRounds(ports.loop(), roundNanos, ReadRounds.suitAlignment(layout, topics), this::refill);
         this.hops = rounds;
         this.earliestMillis = earliestMillis;
         this.retryNanos = settings.heartbeatInterval().toNanos();

@@ -1,6 +1,9 @@
 package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Topics;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,6 +13,9 @@ import java.util.function.LongSupplier;
  * copy them in one fetch. See journal/decisions/broker-cpu.md.
  */
 final class ReadRounds {
+    /** A larger job's requests would queue at the brokers if they all came at once, and already share their replication. */
+    private static final int MAX_ALIGNED_PARTITIONS = 64;
+
     private final Loop loop;
     private final LongSupplier intervalNanos;
     private final boolean isAligned;
@@ -29,6 +35,12 @@ final class ReadRounds {
         this.intervalNanos = intervalNanos;
         this.onDue = onDue;
         this.startNanos = loop.nanos();
+    }
+
+    /** Not with a topic between stages, since what one stage sends would always just miss the next one's round. */
+    static boolean suitAlignment(JobTopology layout, Topics topics) {
+        return layout.inputs().stream().allMatch(input -> topics.useOf(input.topic()) == TopicUse.EXTERNAL)
+                && layout.inputs().stream().mapToInt(JobTopology.Input::partitions).sum() <= MAX_ALIGNED_PARTITIONS;
     }
 
     long intervalNanos() {
