@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
-# Makes the files of one build in this directory, by running that build. README.md says what they are. It needs kcat and a JDK.
+# Makes the files of one build in this directory, by running that build. README.md says what they are. It needs kcat and a JDK 25.
 #
-#   make.sh COMMIT DISTRIBUTION savepoint JOB
-#   make.sh COMMIT DISTRIBUTION running metering
+#   make.sh RELEASE DISTRIBUTION savepoint JOB
+#   make.sh RELEASE DISTRIBUTION running metering
 set -euo pipefail
 
 [ $# = 4 ] || { sed -n '4,5s/^# */usage: /p' "$0" >&2; exit 2; }
 here=$(cd "$(dirname "$0")" && pwd)
-out=$here/$1 tidewater=$2/tidewater kind=$3 job=$4
+out=$here/$1 tidewater=$2/tidewater lib=$2/lib kind=$3 job=$4
 case $job in
   metering) inputs=readings outputs='usage notices' ;;
   balances) inputs=deposits outputs=balances ;;
+  billing) inputs='billing-tariffs billing-customers billing-usage' outputs='billing-invoices billing-revenue billing-unbilled' ;;
+  orders) inputs='shop.public.customers shop.public.orders' outputs=named-orders ;;
   nexmark) inputs='persons auctions bids' outputs='nexmark-q3 nexmark-q5 nexmark-q8 nexmark-q11' ;;
   nexmark-q3 | nexmark-q8) inputs='persons auctions' outputs=$job ;;
   nexmark-q5 | nexmark-q11) inputs=bids outputs=$job ;;
@@ -18,10 +20,21 @@ case $job in
 esac
 scratch=$(mktemp -d)
 cluster=$scratch/cluster
-trap '"$tidewater" down --dir "$cluster" >/dev/null; rm -rf "$scratch"' EXIT
+options=(--dir "$cluster" --job "$job" --workers 2 --partitions 2 --worker-heap 256m)
+broker=''
+trap '"$tidewater" down --dir "$cluster" >/dev/null || true; [ -z "$broker" ] || kill -9 "$broker"; rm -rf "$scratch"' EXIT
 
 send() {
   kcat -P -b "$bootstrap" -t "$1" -K $'\t' -X partitioner=murmur2 -X enable.idempotence=true
+}
+
+# The billing job joins as of its customers' timestamps. Old ones count only if they are there before the job is.
+start_kafka_with_customers() {
+  "$tidewater" broker --dir "$scratch/kafka" --port 17000 --controller-port 17001 >"$scratch/broker.log" 2>&1 &
+  broker=$!
+  "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dslf4j.internal.verbosity=ERROR -cp "$(printf '%s:' "$lib"/{kafka-clients,slf4j-api}-*.jar)" \
+    "$here/SendOld.java" 127.0.0.1:17000 billing-customers <"$here/inputs/billing-customers.old.tsv"
+  options+=(--bootstrap 127.0.0.1:17000 --create-input)
 }
 
 # A wait that is too short gives other results than the other builds did, which is refused below.
@@ -59,6 +72,7 @@ running() {
 }
 
 mkdir -p "$out" "$here/results"
-TIDEWATER_WARM_UP=0 "$tidewater" up --dir "$cluster" --job "$job" --workers 2 --partitions 2 --worker-heap 256m | tee "$scratch/up"
+[ "$job" != billing ] || start_kafka_with_customers
+TIDEWATER_WARM_UP=0 "$tidewater" up "${options[@]}" | tee "$scratch/up"
 bootstrap=$(awk '$1 == "Kafka:" { print $2 }' "$scratch/up")
 "$kind"

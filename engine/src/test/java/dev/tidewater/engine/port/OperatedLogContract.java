@@ -372,8 +372,12 @@ public abstract class OperatedLogContract extends LogCalls {
         try {
             operator().produce(partition, "k", "after");
             Result<Log.Extent> extent = await(start(then -> log().extent(partition, then)));
+            Result<Long> end = await(start(then -> log().confirmEnd(partition, then)));
             Result<Long> offset = await(start(then -> log().append(partition, new byte[1], then)));
 
+            assertThat(faultOf(end) == UNAVAILABLE || valueOf(end) >= 2)
+                    .as("%s", end)
+                    .isTrue();
             assertThat(faultOf(extent) == UNAVAILABLE || valueOf(extent).end() >= 2)
                     .as("%s", extent)
                     .isTrue();

@@ -107,12 +107,19 @@ public final class GrowthFollower {
             return new Assessment.Refused("name one of the job's stages: " + String.join(", ", stages));
         }
         JobTopology.Input input = inputOf(stage);
+        if (!state.layout().has(Feature.GROWING_INPUTS) && state.requiredLevel() >= Feature.GROWING_INPUTS.level()) {
+            return new Assessment.Refused(
+                    "the job's feature level is being raised, which waits for moves and savepoints; try again when those have ended");
+        }
         if (!state.layout().canFollowGrowth(context.job(), stage)) {
             return new Assessment.Refused(
                     state.layout().has(Feature.GROWING_INPUTS)
                             ? "stage " + input.stage()
                                     + " cannot follow its input to more partitions, since it reads a topic between stages, or is still loading the older rows of a table"
                             : "the job's feature level is too low for that. Run 'tidewater raise-feature-level' first");
+        }
+        if (request.countUsedByAll().isPresent()) {
+            return completion.assessUsedByAll(stage, request);
         }
         List<GrowthSighting> sightings = sightingsByStage().getOrDefault(stage, List.of());
         List<Integer> seen = sightings.stream()
