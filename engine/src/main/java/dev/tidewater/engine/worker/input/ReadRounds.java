@@ -40,7 +40,10 @@ final class ReadRounds {
     /** Not with a topic between stages, since what one stage sends would always just miss the next one's round. */
     static boolean suitAlignment(JobTopology layout, Topics topics) {
         return layout.inputs().stream().allMatch(input -> topics.useOf(input.topic()) == TopicUse.EXTERNAL)
-                && layout.inputs().stream().mapToInt(JobTopology.Input::partitions).sum() <= MAX_ALIGNED_PARTITIONS;
+                && layout.inputs().stream()
+                                .mapToInt(JobTopology.Input::partitions)
+                                .sum()
+                        <= MAX_ALIGNED_PARTITIONS;
     }
 
     long intervalNanos() {
