@@ -19,7 +19,7 @@ import java.util.Optional;
 public final class LogScan<T> {
     /** What a scan is for. */
     public interface Visitor<T> {
-        /** Returns whether to go on. */
+        default boolean isBulk() { return false; }
         boolean onRecord(long offset, T record);
 
         /** All records before this offset have been visited. Returns whether to go on. */
@@ -65,7 +65,7 @@ public final class LogScan<T> {
     }
 
     private void readFrom(long offset) {
-        log.read(partition, offset, READ_BYTES, result -> {
+        read(offset, result -> {
             switch (Gaps.stopAtFirst(partition, offset, result)) {
                 case Result.Ok<Records>(Records records) -> visit(records);
                 case Result.Failed<Records> failed when failed.fault() == Result.Fault.TRIMMED -> visitor.onTrimmed();
@@ -79,7 +79,20 @@ public final class LogScan<T> {
         });
     }
 
+    private long aheadOffset = -1;
+    private Result<Records> ahead;
+    private java.util.function.Consumer<Result<Records>> waiter;
+    private void read(long offset, java.util.function.Consumer<Result<Records>> then) {
+        if (offset == aheadOffset) { aheadOffset = -1; if (ahead == null) waiter = then; else { var got = ahead; ahead = null; then.accept(got); } }
+        else log.read(partition, offset, size(), then);
+    }
+    private int size() { return visitor.isBulk() && System.getenv().getOrDefault("TRY","").contains("L") ? 4 * READ_BYTES : READ_BYTES; }
     private void visit(Records records) {
+        if (visitor.isBulk()) org.slf4j.LoggerFactory.getLogger("dev.tidewater.TL").info("TL mb " + java.util.Arrays.stream(records.valueLengths(), 0, records.count()).sum());
+        if (visitor.isBulk() && System.getenv().getOrDefault("TRY","").contains("R") && records.nextOffset() < records.endOffset()) {
+            aheadOffset = records.nextOffset();
+            log.read(partition, aheadOffset, size(), got -> { if (waiter == null) ahead = got; else { var then = waiter; waiter = null; then.accept(got); } });
+        }
         backoff.succeeded();
         visitor.onLeaderEpoch(records.leaderEpoch());
         for (int i = 0; i < records.count(); i++) {

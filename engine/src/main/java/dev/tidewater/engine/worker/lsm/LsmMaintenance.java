@@ -111,6 +111,7 @@ public final class LsmMaintenance {
         shelf.draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
                 .onWritten(runs -> {
                     if (!closed) {
+org.slf4j.LoggerFactory.getLogger("dev.tidewater.TL").info("TL folded");
                         lineage.inheritanceFolded(runs);
                         onReadable.run();
                     }

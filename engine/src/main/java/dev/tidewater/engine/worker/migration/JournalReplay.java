@@ -101,12 +101,14 @@ public final class JournalReplay {
 
     private void scan(List<Want> wants) {
         wants.sort(Comparator.comparingLong(want -> want.span().firstCommit()));
+org.slf4j.LoggerFactory.getLogger("dev.tidewater.TL").info("TL scan");
         Span first = wants.getFirst().span();
         CommitSequence commits = new CommitSequence(first.term(), first.firstCommit(), ports.witness());
         Partition journal = new Partition(topics.journal(), first.journal(), journalId);
         goOn(wants, journal, first.seekOffset(), new LogScan.Visitor<>() {
             /** The scan cannot rest then, since the next one would lack the parts that this one has read. */
             private boolean isAmongParts;
+            @Override public boolean isBulk() { return true; }
 
             @Override
             public boolean onRecord(long offset, JournalRecord record) {
@@ -163,6 +165,7 @@ public final class JournalReplay {
         }
         boolean complete = commit.number() == want.span().lastCommit();
         if (complete) {
+org.slf4j.LoggerFactory.getLogger("dev.tidewater.TL").info("TL read");
             want.then().accept(want.sections());
         }
         return complete;

@@ -110,6 +110,7 @@ public final class RangeState {
         this.firstTouch = new OnDemandFetcher(facilities, sources, this::sourceFor);
         this.workingSet = new WorkingSetCopy(facilities, sources, ancestry, lineage.slice(), cache);
         this.restore = new WorkingSetRestore(facilities, lineage, cache, workingSet);
+        restore.onEnd = this::retryLoads;
         this.runs = new SstCopy(facilities, sources, lineage, restore);
         this.readBackoff = new Backoff(facilities.ports().loop());
         this.local = lineage.isLocal();

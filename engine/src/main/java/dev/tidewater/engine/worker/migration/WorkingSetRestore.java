@@ -29,6 +29,7 @@ final class WorkingSetRestore {
     private final RangeManifest lineage;
     private final RangeCache cache;
     private final WorkingSetCopy copy;
+    Runnable onEnd = () -> {};
     private Phase phase = Phase.WAITING;
 
     WorkingSetRestore(TermContext facilities, RangeManifest lineage, RangeCache cache, WorkingSetCopy copy) {
@@ -83,7 +84,9 @@ final class WorkingSetRestore {
                 readNext(scan, layers);
                 keys.forEach(cache::inherit);
             } else {
+org.slf4j.LoggerFactory.getLogger("dev.tidewater.TL").info("TL restored");
                 stop();
+ if (System.getenv().getOrDefault("TRY","").contains("T")) onEnd.run();
                 layers.forEach(layer -> facilities.shelf().release(layer.run().name()));
             }
         });
