@@ -122,6 +122,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [Trims of a topic between stages, on real processes](runs/trims-between-stages.md)
 - [The long runs](runs/long-runs.md), [running the tests](decisions/running-the-tests.md), and [recovering on two cores](decisions/two-cores.md)
+- [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)

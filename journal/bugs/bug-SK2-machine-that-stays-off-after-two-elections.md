@@ -17,9 +17,10 @@ This is the wait of `LastBatches`, from [E6](bug-E6-lost-commits-results-arrive-
 With the wait taken out, `LostTailsTest.aSilentWorkersLostResultThatReachesAnotherLeaderIsNotDoubled` gives the counts 1, 2, 3, 3. In `verify/model/tails.pml` the wait is the rule `awaitLastBatches`, which `noRepeat` needs.
 
 ## Design for a fix
-- **Where the worker falls silent with the brokers**, as in the benchmark, only somebody who knows that the machine is off can end the wait. `worker-gone` takes that word. What is missing is something that gives it unasked, such as a hook on the platform's notice that a machine was destroyed. The benchmark does not give it either.
+- **Where the worker falls silent with the brokers**, as in the benchmark, only somebody who knows that the machine is off can end the wait. `worker-gone` takes that word. What is missing is something that gives it unasked, such as a hook on the platform's notice that a machine was destroyed. In the benchmark's `brokers-restart-told` a script gives it, and the ranges then wait 1.3 to 1.9 s longer than a plain relay.
 - **Where the elections were clean**, the leading controller could prove that. It would note each leader epoch of the journals in use, with its leader. If it has seen every epoch from the last commit to the fence with a leader, there was no time without one, and the rule for one election holds for them all.
   An epoch that it missed keeps the wait. That needs the model changed first, and does not help when all brokers restart.
+  It was not built, since it would seldom help at all: a leader that has the time to see an epoch with a leader also has the time to write its fence in it.
 - **Publishing only what a controller has heard of** would make the last heartbeat a proof. But it puts the controller on every event's path, and the job would stop without one. It is rejected.
 
 A lower `message.timestamp.before.max.ms` on the outputs shortens the wait.

@@ -33,8 +33,20 @@ Reads of 4 MB instead of 1 MB (`574bc22c`) broke the bound on [unsaved spans](..
 A worker that took over from eight brought 21.9 MB in `UnsavedSpansTest`, which allows 10. The gain of the larger reads had never been measured by itself, so reads are 1 MB again.
 The figures that `4433cb52` gave to `bench/sick` were taken with the larger reads.
 
-No event is processed until the whole journal has been read, so 0.4 s needs less of it. A smaller `snapshot-journal-bytes` gives that, at the price of more uploads all the time.
-A spare that follows the journals would too, but it cannot follow 320. Neither was tried.
+On five quiet cores, a kill takes 40 to 125 ms to reach the fence, and 30 to 130 more to end the term. Reading about 30 MB of journal takes 150 to 250 ms, and filling the cache 45 to 80 once the code is warm.
+We tried these there, each with three kills in one run. A job's first kill is its dearest, since the code is cold.
+
+| attempt | reading the journal, ms | longest wait, ms |
+| --- | --- | --- |
+| none | 224, 216, 190 | 726, 482, 533 |
+| `snapshot-journal-bytes=4MiB` | 132, 102, 28 | 688, 787, 333 |
+| reads of 4 MB | 202, 180, 153 | 700, 434, 404 |
+| the same, one read ahead, and no wait for a tick before the fence or after the cache is filled | 253, 222, 157 | 842, 442, 435 |
+
+None keeps to 0.4 s, so none is in the code; the last two are `b29483b7`. The larger reads gain about 0.1 s of a later kill, and would first need a way to keep the bound on spans.
+A spare that follows the journals would gain more, but it cannot follow 320.
+
+In a lost zone the standby fences within 0.1 s of taking over. Ending the term then took 0.3 to 1.1 s, since after an election the outputs are asked twice, and the run with 1.1 s missed its target. Nothing was tried for that.
 
 ## Reads with no controller
 Sending all routes with each assignment costs the square of the fleet. So did letting every node fetch them after each plan: the simulated fleet's leader sent 280 kB/s where linear growth allows 212.
