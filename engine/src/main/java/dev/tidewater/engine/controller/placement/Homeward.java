@@ -1,7 +1,6 @@
 package dev.tidewater.engine.controller.placement;
 
 import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,18 +9,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Plans from where the bytes are, which in the middle of a move is not who owns them.
  *
- * <p>It tries two starts, and keeps the plan that costs less. In one, all keys are back with the workers that have their bytes. In the
- * other, moves go on unless their owner is leaving, or a worker that has a copy would otherwise own nothing.
+ * <p>It tries three starts, and keeps the plan that costs least. In one, all keys are back with the workers that have their bytes. In
+ * another, moves go on unless their owner is leaving, or a worker that has a copy would otherwise own nothing. In the third, those keys
+ * that cannot stay at home are with {@linkplain WarmOwners workers that have had them}.
  */
 final class Homeward {
     /** What it costs to change the owner of some state, against copying all of it. */
     private static final double HANDOVER_COST = 0.25;
+
+    /** What it costs on top of that if the new owner has never had it, so that its first events all miss. */
+    private static final double COLD_COST = 1;
 
     private final List<Holding> holdings;
     private final List<Term> workers;
@@ -42,14 +44,18 @@ final class Homeward {
         current.forEach(placement -> idle.remove(placement.owner()));
         List<Placement> goingOn = sentTo(owner -> all.contains(owner) ? idle : all);
         List<Placement> atHome = sentTo(_ -> all);
-        if (atHome.equals(goingOn)) {
+        if (atHome.equals(goingOn)
+                && holdings.stream().allMatch(holding -> holding.copies().size() <= 1)) {
             return planFrom.apply(atHome);
         }
         Profile size = Weights.ofSize(holdings);
-        return Stream.of(goingOn, atHome)
+        WarmOwners warm = new WarmOwners(holdings, atHome);
+        return Stream.of(goingOn, atHome, warm.start(workers, Weights.ofLoad(holdings, size, workers.size())))
+                .distinct()
                 .map(planFrom)
-                .min(Comparator.comparingDouble(plan ->
-                        Transfer.moved(atHome, plan, size) + HANDOVER_COST * Transfer.moved(current, plan, size)))
+                .min(Comparator.comparingDouble(plan -> Transfer.moved(atHome, plan, size)
+                        + HANDOVER_COST * Transfer.moved(current, plan, size)
+                        + COLD_COST * warm.cold(plan, size)))
                 .orElseThrow();
     }
 
@@ -70,24 +76,8 @@ final class Homeward {
     }
 
     private static List<Placement> pieces(Range range, Term owner, List<Holding.Copy> copies) {
-        int[] bounds = IntStream.concat(
-                        IntStream.of(range.slice().from(), range.slice().until()),
-                        copies.stream()
-                                .flatMapToInt(copy -> IntStream.of(
-                                        copy.slice().from(), copy.slice().until())))
-                .distinct()
-                .sorted()
-                .toArray();
-        List<Placement> pieces = new ArrayList<>();
-        for (int i = 1; i < bounds.length; i++) {
-            Slice piece = new Slice(bounds[i - 1], bounds[i]);
-            Term home = copies.stream()
-                    .filter(copy -> copy.slice().covers(piece))
-                    .map(Holding.Copy::holder)
-                    .findFirst()
-                    .orElse(owner);
-            pieces.add(new Placement(new Range(range.partition(), piece), home));
-        }
-        return pieces;
+        return HeldPiece.of(range, owner, copies).stream()
+                .map(piece -> new Placement(piece.range(), piece.holders().getFirst()))
+                .toList();
     }
 }
