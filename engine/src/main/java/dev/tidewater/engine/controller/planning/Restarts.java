@@ -90,6 +90,8 @@ final class Restarts {
                         held.values().stream().mapToLong(Long::longValue).sum())) {
             return List.of();
         }
+        // Those that are passed over have been weighed, and must not count as having just come back.
+        examined.addAll(here);
         return here.stream()
                 .sorted(Comparator.comparingLong(worker -> -held.getOrDefault(worker, 0L)))
                 .limit(room)
