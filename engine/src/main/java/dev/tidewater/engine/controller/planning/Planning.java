@@ -74,11 +74,9 @@ public final class Planning {
         plans.renew(tenures, reason);
     }
 
-    /** Whether a released worker should stay a little longer, warm and with its copies, since the next order may well want it back. */
+    /** Whether a worker should keep its frozen copies a little longer, and stay if it is released, since the next order may well give them back. */
     public boolean mayCallBack(Term worker) {
-        return orders.isWavering()
-                && state.member(worker).role() == JobStatus.Role.LEAVING
-                && roster.stanceOf(worker) != Readiness.STOPPING;
+        return orders.isWavering() && roster.stanceOf(worker) != Readiness.STOPPING;
     }
 
     public Verdict preview(Command command) {

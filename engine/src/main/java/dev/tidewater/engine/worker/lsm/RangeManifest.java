@@ -230,6 +230,13 @@ public final class RangeManifest {
         return Collections.unmodifiableCollection(recent);
     }
 
+    /** Whether a span's commits are among the {@link #recent} ones. A range that has gone back also needs some that are in runs by now. */
+    public boolean hasInMemory(Span span) {
+        return span.epoch().equals(epoch)
+                && !recent.isEmpty()
+                && recent.getFirst().commit() <= span.firstCommit();
+    }
+
     public long recentBytes() {
         return recentBytes;
     }

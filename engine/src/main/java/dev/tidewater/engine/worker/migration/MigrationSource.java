@@ -136,9 +136,7 @@ public final class MigrationSource {
     }
 
     private Response sections(RangeState state, Request.ReadSpan read) {
-        // A range that has gone back also needs commits that are in this epoch's runs by now.
-        if (state.lineage().recent().stream()
-                .noneMatch(change -> change.commit() <= read.span().firstCommit())) {
+        if (!state.lineage().hasInMemory(read.span())) {
             return new Response.Declined("those commits have been flushed");
         }
         List<byte[]> sections = new ArrayList<>();

@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.PageSource;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch's state from the moment that it begins, before any of it has arrived. */
@@ -121,11 +123,26 @@ public final class RangeState {
                     facilities,
                     sources,
                     start.spans(),
+                    span -> sources.usable()
+                            .flatMap(source -> frozenCopies.apply(source.epoch()).stream())
+                            .flatMap(earlier -> earlier.partsOf(span)),
                     (spans, then) -> upkeep.foldOldestSpans(spans, kindOfFold(), then),
                     spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
         }
         homecoming.onHandovers(handed);
         workingSet.start(homecoming::takenUp);
+    }
+
+    /** What this frozen epoch has in memory of a span, as its writer or as an earlier heir. */
+    private Stream<SpanCopy.Part> partsOf(Span span) {
+        if (lineage.hasInMemory(span)) {
+            List<byte[]> sections = lineage.recent().stream()
+                    .filter(change -> change.commit() >= span.firstCommit())
+                    .map(RangeManifest.Change::groups)
+                    .toList();
+            return Stream.of(new SpanCopy.Part(sections, Long.MAX_VALUE));
+        }
+        return spanCopy == null ? Stream.empty() : spanCopy.partsOf(span);
     }
 
     private Tasks.Kind kindOfFold() {
@@ -346,6 +363,9 @@ public final class RangeState {
             readRuns(query, first, isWanted, then, again, null);
         } else {
             parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
+            if (spanCopy != null) {
+                spanCopy.onNeeded();
+            }
         }
     }
 

@@ -17,15 +17,23 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Brings an epoch's inherited spans: each from the owner that wrote it, or else from that owner's journal. A range that was joined from those of many
- * workers could inherit more than a heap holds, so it brings the spans of a few terms at a time, and saves them first if they are large. */
+ * workers could inherit more than a heap holds, so it brings the spans of a few terms at a time, and saves them first if they are large.
+ *
+ * <p>When a range moves again before its spans are saved, each epoch inherits the same ones. So it begins with what this worker already
+ * has of them, and a frozen epoch asks for no more until a read needs them. */
 final class SpanCopy {
     /** Puts the oldest spans in runs, and then says that they need no memory any more. */
     interface Saver {
         void save(List<LsmMaintenance.Inherited> oldest, Runnable then);
     }
+
+    /** The sections of a span that come before some commit. They may have other keys too. */
+    record Part(List<byte[]> sections, long nextCommit) {}
 
     /** One span of each of a term's epochs is seldom more than twice snapshot-journal-bytes in all. */
     private static final int TERMS_AT_ONCE = 4;
@@ -35,6 +43,9 @@ final class SpanCopy {
     private final Consumer<List<LsmMaintenance.Inherited>> then;
     private final List<Span> spans;
     private final Saver saver;
+    private final Function<Span, Stream<Part>> held;
+    private final List<Transfer> inMemory = new ArrayList<>();
+    private final List<Runnable> putOff = new ArrayList<>();
     private final TreeMap<Integer, LsmMaintenance.Inherited> arrived = new TreeMap<>();
     private final Set<Transfer> awaited = new LinkedHashSet<>();
 
@@ -47,13 +58,16 @@ final class SpanCopy {
     private boolean replayed;
     private boolean complete;
     private boolean frozen;
+    private boolean isNeeded = true;
 
     private SpanCopy(
             TermContext facilities,
             PreviousOwners sources,
             List<Span> spans,
+            Function<Span, Stream<Part>> held,
             Saver saver,
             Consumer<List<LsmMaintenance.Inherited>> then) {
+        this.held = held;
         this.facilities = facilities;
         this.sources = sources;
         this.spans = spans;
@@ -67,9 +81,10 @@ final class SpanCopy {
             TermContext facilities,
             PreviousOwners sources,
             List<Span> spans,
+            Function<Span, Stream<Part>> held,
             Saver saver,
             Consumer<List<LsmMaintenance.Inherited>> then) {
-        SpanCopy copy = new SpanCopy(facilities, sources, spans, saver, then);
+        SpanCopy copy = new SpanCopy(facilities, sources, spans, held, saver, then);
         copy.bringNext();
         return copy;
     }
@@ -93,13 +108,35 @@ final class SpanCopy {
 
     void freeze() {
         frozen = true;
+        isNeeded = false;
         account.freeze();
+    }
+
+    /** Says that a read is waiting for the spans. */
+    void onNeeded() {
+        if (!isNeeded) {
+            isNeeded = true;
+            putOff.forEach(Runnable::run);
+            putOff.clear();
+        }
+    }
+
+    /** What has come so far of a span that a later epoch inherits too. */
+    Stream<Part> partsOf(Span wanted) {
+        return inMemory.stream()
+                .filter(transfer -> transfer.covers(wanted))
+                .map(transfer -> new Part(transfer.pulled, transfer.nextCommit));
     }
 
     /** The spans have left memory, or are no longer wanted. */
     void release() {
         arrived.clear();
+        inMemory.clear();
         account.close();
+    }
+
+    private static long bytesOf(List<byte[]> sections) {
+        return sections.stream().mapToLong(section -> section.length).sum();
     }
 
     private static boolean arePiled(List<Span> spans) {
@@ -121,6 +158,7 @@ final class SpanCopy {
             terms.add(spans.get(begun++).term());
         }
         IntStream.range(first, begun).mapToObj(Transfer::new).forEach(awaited::add);
+        inMemory.addAll(awaited);
         List.copyOf(awaited).forEach(Transfer::start);
     }
 
@@ -157,50 +195,73 @@ final class SpanCopy {
     private final class Transfer {
         private final int index;
         private final Span span;
+        private final List<byte[]> pulled = new ArrayList<>();
+        private long nextCommit;
         private boolean readsJournal;
         private boolean hasSource = true;
 
         Transfer(int index) {
             this.index = index;
             this.span = spans.get(index);
+            this.nextCommit = span.firstCommit();
+        }
+
+        boolean covers(Span other) {
+            return span.epoch().equals(other.epoch())
+                    && span.firstCommit() == other.firstCommit()
+                    && span.lastCommit() == other.lastCommit()
+                    && span.slice().covers(other.slice());
         }
 
         void start() {
+            held.apply(span).max(Comparator.comparingLong(Part::nextCommit)).ifPresent(this::take);
+            if (!isAwaited()) {
+                return;
+            }
             sources.usable()
                     .filter(source -> source.epoch().equals(span.epoch()))
                     .findFirst()
-                    .ifPresentOrElse(source -> pull(source, span.firstCommit(), new ArrayList<>()), this::onNoSource);
+                    .ifPresentOrElse(this::pull, this::onNoSource);
         }
 
         private boolean isAwaited() {
             return awaited.contains(this);
         }
 
-        private void pull(Source source, long fromCommit, List<byte[]> sections) {
+        private void pull(Source source) {
             if (!isAwaited()) {
+                return;
+            }
+            if (!isNeeded) {
+                putOff.add(() -> pull(source));
                 return;
             }
             if (!account.mayGrow()) {
                 if (account.isOpen()) {
-                    account.afterNextClosing(() -> pull(source, fromCommit, sections));
+                    account.afterNextClosing(() -> pull(source));
                 }
                 return;
             }
-            Request.ReadSpan request = new Request.ReadSpan(span, fromCommit);
+            Request.ReadSpan request = new Request.ReadSpan(span, nextCommit);
             sources.askPaced(CopyRank.SPANS, source, request, Response.Sections.class, answer -> {
                 if (isAwaited()) {
-                    answer.ifPresentOrElse(piece -> onPiece(source, piece, sections), this::onNoSource);
+                    answer.ifPresentOrElse(piece -> onPiece(source, piece), this::onNoSource);
                 }
             });
         }
 
-        private void onPiece(Source source, Response.Sections piece, List<byte[]> sections) {
-            sections.addAll(piece.sections());
-            piece.sections().forEach(account::add);
-            if (piece.nextCommit() > span.lastCommit()) {
-                arrive(sections);
-            } else {
-                pull(source, piece.nextCommit(), sections);
+        private void onPiece(Source source, Response.Sections piece) {
+            facilities.tally().movedBytes += bytesOf(piece.sections());
+            take(new Part(piece.sections(), piece.nextCommit()));
+            pull(source);
+        }
+
+        private void take(Part next) {
+            pulled.addAll(next.sections());
+            next.sections().forEach(account::add);
+            nextCommit = next.nextCommit();
+            if (nextCommit > span.lastCommit()) {
+                arrive(pulled);
             }
         }
 
@@ -216,8 +277,13 @@ final class SpanCopy {
                 readsJournal = true;
                 facilities.ports().witness().saw(CoverageMark.SPAN_READ_FROM_JOURNAL);
                 facilities.tally().twinReads++;
-                facilities.replay().read(span, account, this::isAwaited, this::arrive, this::onTrimmed);
+                facilities.replay().read(span, account, this::isAwaited, this::onReplayed, this::onTrimmed);
             }
+        }
+
+        private void onReplayed(List<byte[]> sections) {
+            facilities.tally().movedBytes += bytesOf(sections);
+            arrive(sections);
         }
 
         private void onTrimmed() {
@@ -232,8 +298,6 @@ final class SpanCopy {
             if (!awaited.remove(this)) {
                 return;
             }
-            facilities.tally().movedBytes +=
-                    sections.stream().mapToLong(section -> section.length).sum();
             arrived.put(index, new LsmMaintenance.Inherited(span.slice(), sections));
             if (awaited.isEmpty()) {
                 onAllArrived();
