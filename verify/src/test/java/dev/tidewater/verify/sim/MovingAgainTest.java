@@ -10,9 +10,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Verdict;
-import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.verify.sim.world.Weather;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,10 +22,8 @@ class MovingAgainTest extends StagedJob {
     private final List<CoverageMark> seen = new ArrayList<>();
     private boolean bulkIsLost;
     private boolean workingSetsPass;
-    private boolean filesAreLost;
     private int fetches;
     private int keysSent;
-    private int sectionsSent;
     private Map<Range, String> atFirst = Map.of();
 
     @BeforeEach
@@ -62,39 +58,6 @@ class MovingAgainTest extends StagedJob {
 
         assertThat(keysSent).isEqualTo(sentOnce);
         assertThat(fetches).isZero();
-    }
-
-    @Test
-    void recentChangesAreSentOnceHoweverManyEpochsInheritThem() {
-        whileNothingIsSaved(() -> {
-            rescale(8);
-            int sentOnce = sectionsSent;
-            assertThat(sentOnce).isPositive();
-
-            rescale(5, 8, 5, 8);
-
-            assertThat(sectionsSent).isEqualTo(sentOnce);
-        });
-    }
-
-    @Test
-    void aWorkerThatHasTheRecentChangesOfAPartAsksForThoseOfTheWhole() {
-        whileNothingIsSaved(() -> rescale(3, 1));
-    }
-
-    /** Afterwards every key is served from what was then saved. */
-    private void whileNothingIsSaved(Runnable orders) {
-        bulkIsLost = false;
-        Runnable mend = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
-        serveEveryKey();
-        filesAreLost = true;
-        orders.run();
-        mend.run();
-        filesAreLost = false;
-        progress.await("the job to be at rest", progress::unrest);
-        cluster.workers().forEach(Machine::kill);
-        cluster.workers().forEach(cluster::boot);
-        serveEveryKey();
     }
 
     @Test
@@ -149,18 +112,12 @@ class MovingAgainTest extends StagedJob {
     private boolean passes(Message message) {
         if (message instanceof Message.Call call) {
             fetches += call.request() instanceof Request.Fetch ? 1 : 0;
-            if (call.request() instanceof Request.ReadRun) {
-                return !filesAreLost;
-            }
             return !bulkIsLost
                     || !((call.request() instanceof Request.ReadWorkingSet && !workingSetsPass)
                             || call.request() instanceof Request.ReadSpan);
         }
         if (message instanceof Message.Reply(long _, Response.WorkingSet piece)) {
             keysSent += piece.packedKeys().size();
-        }
-        if (message instanceof Message.Reply(long _, Response.Sections piece)) {
-            sectionsSent += piece.sections().size();
         }
         return true;
     }

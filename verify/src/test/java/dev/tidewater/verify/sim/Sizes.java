@@ -48,6 +48,10 @@ final class Sizes {
     }
 
     static Settings transferring(long bytesPerSecond, Settings usual) {
+        return transferring(bytesPerSecond, usual.transferChunkBytes(), usual);
+    }
+
+    static Settings transferring(long bytesPerSecond, int chunkBytes, Settings usual) {
         return new Settings(
                 usual.commitInterval(),
                 usual.commitBytes(),
@@ -55,7 +59,7 @@ final class Sizes {
                 usual.snapshotJournalBytes(),
                 usual.snapshotAge(),
                 usual.blockBytes(),
-                usual.transferChunkBytes(),
+                chunkBytes,
                 bytesPerSecond,
                 usual.moveDeadline(),
                 usual.failureTimeout(),

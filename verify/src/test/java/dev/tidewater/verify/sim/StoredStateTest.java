@@ -1,7 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -33,6 +31,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the store holds is damaged, deleted, or no longer needed. */
 class StoredStateTest extends StagedSavepoints {
@@ -535,9 +535,8 @@ class StoredStateTest extends StagedSavepoints {
         List<String> orphans = new ArrayList<>();
         List<Machine> workers = cluster.workers();
         List<Machine> uploaders = workersHelp ? workers : cluster.controllers();
-        cluster.tap((machine, ports) -> uploaders.contains(machine)
-                ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans))
-                : ports);
+        cluster.tap((machine, ports) ->
+                uploaders.contains(machine) ? ports.withStore(dyingAfterARun(ports.store(), machine, orphans)) : ports);
         if (!workersHelp) {
             workers.forEach(Machine::retire);
         }
