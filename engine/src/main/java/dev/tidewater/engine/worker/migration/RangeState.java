@@ -283,7 +283,7 @@ public final class RangeState {
         restore.stop();
         runs.stop();
         if (spanCopy != null) {
-            spanCopy.freeze();
+            spanCopy.freeze(!parkedLoads.isEmpty());
         }
     }
 

@@ -106,9 +106,10 @@ final class SpanCopy {
         awaited.forEach(Transfer::replay);
     }
 
-    void freeze() {
+    /** @param isReadWaiting such a read stays open, and a successor's fetch of its key would join it */
+    void freeze(boolean isReadWaiting) {
         frozen = true;
-        isNeeded = false;
+        isNeeded = isReadWaiting;
         account.freeze();
     }
 
