@@ -14,7 +14,20 @@ found its files there, but its warm cache on that very worker was dropped.
 
 A plan's cost is the state that ends away from its bytes, plus a quarter of the state that changes owner. The quarter is a guess. Any weight under 1 sends all home when it can.
 
-With 960 partitions, planning 600 → 960 workers takes 36 to 70 ms of thread time. An order for 780 that overtakes it takes 120 to 210 ms (three runs each, the first in a cold JVM).
+**A third start.** On real machines, with 40 partitions, a chain still passed one partition from new owner to new owner four times. Both starts let the planner choose afresh which keys leave home,
+and a handover cost the same whether or not the taker had a cache. The third start (`WarmOwners`) has each home give first to the present owner, and then to earlier ones.
+State that goes to a worker that has never had it now counts once more in the cost. This is the share of all keys that five orders give to such workers (`OvertakingPlansTest`). One order gives 37.5%.
+
+| partitions | chain | before | now |
+| ---: | --- | ---: | ---: |
+| 40 | 5 → 8 → 6 → 7 → 5 → 8 | 62.5% | 47.5% |
+| 8 | the same | 58% | 52% |
+| 320 | 200 → 320 → 240 → 280 → 200 → 320 | 61% | 57% |
+| 40; 8; 320 | the same chains as shrinks | 47.5; 53; 58% | 47.5; 49; 58% |
+
+The price is more cuts and more planning. The large grow ends with 350 ranges instead of 320, and its later plans take 22 to 50 ms instead of 13 to 30.
+
+With two starts and 960 partitions, planning 600 → 960 workers takes 36 to 70 ms of thread time. An order for 780 that overtakes it takes 120 to 210 ms (three runs each, the first in a cold JVM).
 
 ## The cache that was left behind
 | option | |
@@ -27,8 +40,15 @@ A written key costs what it does in any move, and the others cost no fetch. The 
 working set from its own worker over TCP. [The model](../../verify/model/home.pml) has five safeguards. The least obvious is that a key must be copied, not moved,
 while the frozen cache still answers others, since that cache may have the only copy of its last writes outside the journal.
 
+## Recent changes
+Until some epoch has saved a range's inherited spans, every later epoch inherits them too. Each fetched them from the start, even from its own worker, and went on fetching and folding them after it was frozen.
+An epoch now begins with what its worker has of them, and a frozen one asks for more only if a read needs them. An answer to the worker itself is no longer compressed.
+
+MEASURED
+
 ## Wrong guesses
 - *A handover always beats the controller's word.* The simulator showed one that did not, and its range came home cold. Notes are now taken whenever they come.
 - *Landing sooner can only help.* Ranges that went home landed in 1.1 to 1.5 s, so the released worker exited before the next order, and that order got a cold JVM.
   A chain of five orders added 894 ms that way, and one in which no worker exited added 49 ms (`bench moves-small --cases orders`, 100,000 meters, one run each on busy cores).
-  Workers that an overtaking order releases now stay for ten seconds.
+  Workers that an overtaking order releases now stay for ten seconds. Quicker spans showed the other half of that: active workers lost their frozen caches between two orders. They now keep them as long.
+- *A range that comes home waits for its spans.* It does not. Until they are folded, its misses go to the frozen copy on the same worker. But the benchmark's slow wires charged for those messages, which no real network carries.
