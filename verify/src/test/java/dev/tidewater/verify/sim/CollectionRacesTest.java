@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,29 @@ class CollectionRacesTest {
         keepBusy(120);
 
         assertThat(hasJoined()).as("while the job is busy").isTrue();
+    }
+
+    @Test
+    void aWorkerWithNewCodeGoesOnAtOnceWhenItsSampleHasBeenTrimmed() {
+        AtomicInteger lostRaces = new AtomicInteger();
+        cluster.deploy(
+                () -> new Cluster.Build(cluster.job(), "newer", Assertions::fail), (_, why) -> Assertions.fail(why));
+        cluster.tap((_, ports) -> LogTap.through(ports, (_, method, arguments) -> {
+            if (method.getName().equals("read") && lostRaces.get() < 3) {
+                lostRaces.incrementAndGet();
+                // Every journal has been trimmed past this offset.
+                arguments[1] = 0L;
+            }
+            return call(ports.log(), method, arguments);
+        }));
+        var _ = cluster.addWorker("newer");
+
+        keepBusy((int) scenario.settings().failureTimeout().multipliedBy(4).toSeconds());
+
+        assertThat(hasJoined())
+                .as("before its first attempt would count as stuck")
+                .isTrue();
+        assertThat(lostRaces).hasValue(3);
     }
 
     @Test

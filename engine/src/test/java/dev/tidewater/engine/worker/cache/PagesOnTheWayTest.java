@@ -28,11 +28,12 @@ class PagesOnTheWayTest {
 
     private final CacheBudget memory = new CacheBudget(3_300L * KEYS);
     private final RangeCache cache = new RangeCache(memory, (query, _, _, then) -> then.accept(List.of(read(query))));
-    private final Prefetches prefetches = new Prefetches(cache, () -> true);
+    private final Prefetches prefetches = new Prefetches(cache, _ -> true, () -> true);
     private final StateAccess access = new StateAccess(new StateAccess.Shared(), this::await);
     private final Random random = new Random(1);
     private long commit;
     private int misses;
+    private boolean flushes = true;
     private int keys = KEYS;
 
     @Test
@@ -51,13 +52,29 @@ class PagesOnTheWayTest {
         keys = 2 * KEYS;
         missesOfStep(0);
         for (int step = 1; step < 12; step++) {
-            for (int index = 0; index < keys; index++) {
-                cache.key(Codecs.STRING.encode("k" + index)).mark(commit, -1, -1);
-            }
             churn(20 * KEYS);
             assertThat(memory.pressure()).isLessThan(1.01);
             assertThat(missesOfStep(step)).as("misses in step %d", step).isLessThan(KEYS / 4);
         }
+    }
+
+    @Test
+    void readAheadDoesNotPushOutTheCellsThatItsKeysUsedLast() {
+        keys = 2 * KEYS;
+        missesOfStep(0);
+        for (int key = 0; key < keys; key++) {
+            call(key, map -> map.put(9_000L, "now"));
+            call(key, map -> assertThat(map.get(9_000L)).isNotNull());
+        }
+        for (int round = 0; round < 3; round++) {
+            assertThat(cache.evictor().sweep(Integer.MAX_VALUE)).isTrue();
+        }
+
+        misses = 0;
+        for (int key = 0; key < keys; key++) {
+            call(key, map -> assertThat(map.get(9_000L)).isNotNull());
+        }
+        assertThat(misses).isLessThan(keys / 10);
     }
 
     @Test
@@ -106,6 +123,29 @@ class PagesOnTheWayTest {
         assertThat(missesOfStep(1)).isEqualTo(2 * KEYS);
     }
 
+    @Test
+    void theyLeaveRoomForOtherPagesWhenUnflushedWritesTakeHalfTheCache() {
+        missesOfStep(0);
+        for (int key = 0; key < KEYS; key++) {
+            call(key, map -> map.get(1_000L));
+            call(key, map -> map.get(2_000L));
+        }
+        WriteSet unflushed = new WriteSet();
+        unflushed.put(CellNames.startOf("value"), new byte[1_600 * KEYS]);
+        cache.apply(cache.key(new byte[1]), unflushed, ++commit);
+        flushes = false;
+
+        for (int round = 0; round < 10; round++) {
+            misses = 0;
+            for (int key = 0; key < KEYS / 2; key++) {
+                long at = 100 + key;
+                call(KEYS + key, map -> map.get(at));
+            }
+        }
+
+        assertThat(misses).isLessThan(KEYS / 10);
+    }
+
     /** Each key reads on at two places, and at one of them deletes what it has read. */
     private int missesOfStep(long step) {
         misses = 0;
@@ -131,7 +171,9 @@ class PagesOnTheWayTest {
         function.accept(access.state(MAP));
         cache.apply(key, access.writes(), ++commit);
         prefetches.add(key, access.prefetches());
-        cache.snapshotHolds(commit);
+        if (flushes) {
+            cache.snapshotHolds(commit);
+        }
         memory.sweep();
     }
 
