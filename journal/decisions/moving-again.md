@@ -44,7 +44,19 @@ while the frozen cache still answers others, since that cache may have the only 
 Until some epoch has saved a range's inherited spans, every later epoch inherits them too. Each fetched them from the start, even from its own worker, and went on fetching and folding them after it was frozen.
 An epoch now begins with what its worker has of them, and a frozen one asks for more only if a read needs them. An answer to the worker itself is no longer compressed.
 
-MEASURED
+That is less work, but **we could not show that events feel it**. These are the worst seconds' p99 in ms, with the plain job and one core a worker on a crowded machine. Every answer was right.
+
+    ./tidewater bench moves-small --jar plain-job.jar --generator com.kestrel.metering.History --cases orders --steps grow,shrink --workers 1 --peak 2 \
+      --meters 120000 --history 300 --aged-days 0 --rate 14000 --link 0 --worker-heap 1500m --warm-up 35s --set move-deadline=20s
+
+| builds | grow, before | after | shrink, before | after |
+| --- | --- | --- | --- | --- |
+| differing only in these changes and the third start | 2,818; 1,558 | 1,860; 893 | 1,119; 658 | 1,073; 440 |
+| with other changes between them, and a warm-up of 25 s | 1,883; 1,070 | 2,454; 3,697 | 621; 695 | 918; 1,347 |
+
+The run with 3,697 had a p99 of 1.3 s before any order. With two workers the third start has nothing to choose, so it has not been timed at all.
+A profile from before the changes had both cores full for the whole chain. The compilers took 20 to 28%, the network 14%, the collector 6 to 10%, and folding spans 3 to 4%.
+That chain of shrinks had a worst second of 628 ms, and a single shrink 370. So moving again still costs more than moving once.
 
 ## Wrong guesses
 - *A handover always beats the controller's word.* The simulator showed one that did not, and its range came home cold. Notes are now taken whenever they come.
