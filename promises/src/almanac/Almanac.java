@@ -34,8 +34,10 @@ public final class Almanac implements JobProvider {
         Flow<String, String> orders = pipeline.from(idling("orders"));
         KeyedFlow<String, String> byItem = orders.keyBy(order -> Entry.parse(order).item(), Codecs.STRING, Codecs.STRING);
         Aggregate<String, Long> sum = Aggregate.sum(order -> Entry.parse(order).amount());
-        byItem.window(Windows.sliding(Duration.ofMillis(Entry.WINDOW), Duration.ofMillis(Entry.SLIDE)))
-                .aggregate("sliding", sum).map(Almanac::describe).to(output("sliding"));
+        Flow<String, Windowed<String, Long>> sliding = byItem.window(Windows.sliding(Duration.ofMillis(Entry.WINDOW), Duration.ofMillis(Entry.SLIDE))).aggregate("sliding", sum);
+        sliding.map(Almanac::describe).to(output("sliding"));
+        sliding.map(Windowed::value).chained(Codecs.LONG).window(Windows.tumbling(Duration.ofMillis(Entry.WINDOW)))
+                .reduce("peaks", Math::max).map(Almanac::describe).to(output("peaks"));
         orders.byKey().window(Windows.session(Duration.ofMillis(Entry.GAP)))
                 .aggregate("sessions", sum).map(Almanac::describe).to(output("sessions"));
         byItem.joinAsOf("priced", pipeline.table(idling("prices")), (order, price) -> idOf(order) + "," + price.map(Almanac::idOf).orElse(0L))

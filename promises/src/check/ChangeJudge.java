@@ -177,13 +177,17 @@ final class ChangeJudge {
         Map<String, List<Post>> plans = byKey(postsIn("plans"));
         Map<Long, List<Long>> rows = new HashMap<>();
         resultsIn("planned").forEach(result -> rows.computeIfAbsent(result.number(0), it -> new ArrayList<>()).add(result.number(1)));
-        // A new job's first events are a backfill, and see all that the table then has.
+        // Calls from before the job was created are a backfill, and see all that the table has when the job finds the first.
+        LongSummaryStatistics statuses = new LongSummaryStatistics();
+        judge.each("statuses", f -> statuses.accept(parseLong(f[3])));
+        long createdBy = statuses.getMin();
         long firstResult = resultsIn("planned").mapToLong(Result::seen).min().orElse(0);
         postsIn("calls").filter(call -> !call.is("close") && (finished || rows.containsKey(call.id()))).forEach(call -> {
             List<Post> changes = plans.getOrDefault(call.key, List.of());
             long oldest = lastAcknowledged(changes, call);
             Set<Long> allowed = new TreeSet<>(oldest == 0 ? Set.of(0L) : Set.of());
-            changes.stream().filter(change -> change.id() >= oldest && (change.start < call.end || call.start < firstResult || racesWithAFastClock(call, change)))
+            long latest = call.start < createdBy ? Math.max(call.end, firstResult) : call.end;
+            changes.stream().filter(change -> change.id() >= oldest && (change.start < latest || racesWithAFastClock(call, change)))
                     .forEach(change -> allowed.add(change.is("delete") ? 0 : change.id()));
             List<Long> seen = rows.getOrDefault(call.id(), List.of());
             if (seen.size() != 1 || !allowed.containsAll(seen)) {

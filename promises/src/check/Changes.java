@@ -11,7 +11,7 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Runs the utility job under load and faults through the changes of a long life. {@link ChangeJudge} judges them all by the same rules. */
 final class Changes {
-    private static final List<String> ALL = List.of("storm", "growth", "graph", "growth", "trims");
+    private static final List<String> ALL = List.of("storm", "growth", "graph", "growth", "restore", "trims");
 
     private final Run run;
     private final Cluster cluster;
@@ -36,6 +36,7 @@ final class Changes {
                     case "storm" -> run.storm(stormSeconds).forEach(Run::join);
                     case "growth" -> grow(stormSeconds / 2);
                     case "graph" -> changeGraph();
+                    case "restore" -> restore();
                     case "trims" -> trim();
                     default -> throw new IllegalArgumentException("there is no change " + change);
                 }
@@ -51,7 +52,7 @@ final class Changes {
         if (alive && run.calm("at the end")) {
             run.awaitSilence(Customers.outputs(), 12);
             note("finished", "utility");
-            clients.admin.listConsumerGroupOffsets("tidewater.main").partitionsToOffsetAndMetadata().get()
+            clients.admin.listConsumerGroupOffsets("tidewater." + cluster.job).partitionsToOffsetAndMetadata().get()
                     .forEach((partition, committed) -> write("group", partition.topic(), partition.partition(), committed.offset()));
         }
     }
@@ -145,23 +146,33 @@ final class Changes {
         node.start();
     }
 
-    /** Two hours pass for every node while the job is down, with records unread between its stages. Once those topics are trimmed, all disks are lost. */
+    private void restore() {
+        cluster.controllerOptions.clear();
+        new Takeover(run).run();
+    }
+
+    /** An hour and a minute pass for every node while the job is down, with records unread between its stages. Once those topics are trimmed, all disks are lost. */
     private void trim() throws Exception {
         List<TopicPartition> between = clients.admin.listTopics().names().get().stream()
-                .filter(topic -> topic.startsWith("tidewater.main.to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
+                .filter(topic -> topic.startsWith("tidewater." + cluster.job + ".to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
         // Only what is written by now will be old enough to go, and a new job reads no call until it has loaded the plans.
         if (!await(120, () -> !clients.ends(between).containsValue(0L))) {
             note("harness-error", "some partitions between stages have nothing to trim: " + clients.ends(between));
         }
-        note("fault", "kill every worker and controller, for two hours (trap)");
+        note("fault", "kill every worker and controller, for an hour (trap)");
         cluster.nodes().forEach(Node::kill);
-        cluster.all.forEach(node -> node.shiftClock(2 * 3600));
+        // The dead workers' last batches may still be on their way to the other replicas.
+        sleep(3000);
+        Map<TopicPartition, Long> old = clients.ends(between);
+        cluster.all.forEach(node -> node.shiftClock(3660));
         cluster.nodes().forEach(Node::start);
         try (var consumer = Clients.consumer()) {
-            run.calm("two hours later");
+            run.calm("an hour later");
             // Workers say what may go after five minutes, and the leader looks every five.
             boolean trimmed = await(660, () -> !consumer.beginningOffsets(between).containsValue(0L));
-            note(trimmed ? "trimmed" : "broken", "PR94: the topics between stages begin at " + consumer.beginningOffsets(between));
+            Map<TopicPartition, Long> starts = consumer.beginningOffsets(between);
+            boolean keptTheRest = between.stream().allMatch(partition -> starts.get(partition) <= old.get(partition));
+            note(trimmed && keptTheRest ? "trimmed" : "broken", "PR94: the topics between stages begin at " + starts + ", and are an hour old up to " + old);
         }
         run.disaster();
     }

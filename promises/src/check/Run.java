@@ -35,6 +35,9 @@ public final class Run {
             cluster.settings.addAll(List.of("snapshot-journal-bytes=" + (seed % 4 == 0 ? "1MiB" : "4MiB"), "snapshot-age=6s", "collection-interval=2s"));
         }
         Strains.prepare(cluster, trap);
+        if (trap.startsWith("trials=level")) {
+            cluster.controllerOptions.addAll(List.of("--feature-level", "0"));
+        }
         cluster.brokerSettings.addAll(Traps.brokerSettings(trap));
         note("setup", "seed " + seed + ", " + (cluster.s3 == null ? "a directory" : "S3") + ", " + cluster.settings + " " + cluster.brokerSettings + " " + trap);
         List<Node> order = new ArrayList<>(cluster.all);
@@ -240,6 +243,12 @@ public final class Run {
         cluster.nodes().forEach(Node::kill);
         cluster.workers.forEach(Node::emptyDisk);
         cluster.nodes().forEach(Node::start);
+    }
+
+    /** A disaster, after which no earlier status counts. */
+    void restartEverything() {
+        disaster();
+        clients.status = Clients.JSON.missingNode();
     }
 
     /** Waits until the job says that it is at rest, and is past all that had been acknowledged when the faults stopped. */

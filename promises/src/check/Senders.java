@@ -17,7 +17,7 @@ import org.apache.kafka.common.TopicPartition;
 /** The clients of the almanac job. Event time is the time of day. */
 final class Senders {
     static final List<String> INPUTS = List.of("ticks", "orders", "payments", "prices");
-    static final List<String> OUTPUTS = List.of("tallies", "sliding", "sessions", "priced", "paid", "late-ticks", "late-orders", "late-payments", "late-prices");
+    static final List<String> OUTPUTS = List.of("tallies", "sliding", "peaks", "sessions", "priced", "paid", "late-ticks", "late-orders", "late-payments", "late-prices");
 
     private final Clients clients;
     private final Random random;
@@ -25,6 +25,8 @@ final class Senders {
     private final Map<String, KafkaProducer<String, String>> producers = new HashMap<>();
     final AtomicLong lastUpgradedStep = new AtomicLong();
     volatile boolean sending = true;
+    /** Whether every tenth order is followed at once by four for the same item, so that one commit has them all. */
+    volatile boolean bursting;
     /** While a broker's clock is far behind. An event that it refuses is in no log, so the judge objects to any result of it. */
     volatile boolean stampsMayBeRefused;
 
@@ -73,7 +75,10 @@ final class Senders {
             String customer = "c" + random.nextInt(120);
             if (second < 12 || second < 24 && Clients.partitionOf(customer) % 2 == now / 30_000 % 2) {
                 long time = now - (random.nextInt(100) == 0 ? 2000 + random.nextInt(3000) : random.nextInt(1000));
-                send(producers.get("orders"), "orders", customer, entry(time, "order", random.nextInt(30)), "");
+                int item = random.nextInt(30);
+                for (int i = 0; i < (bursting && turn % 10 == 0 ? 5 : 1); i++) {
+                    send(producers.get("orders"), "orders", customer, entry(time + i, "order", item), "");
+                }
                 if (turn % 2 == 0) {
                     send(producers.get("payments"), "payments", customer, entry(now - random.nextInt(1000), "payment", 0), "");
                 }

@@ -224,10 +224,20 @@ final class TrialJudge {
             session[2] += order.entry.amount();
             sessions.add(order.key + " " + session[0] + "," + session[1] + "," + session[2]);
         }
-        Set<String> windows = new HashSet<>();
-        sliding.forEach((window, sum) -> windows.add(window + "," + sum));
-        compare("sliding", windows, results.get("sliding"));
+        Map<String, Long> peaks = new HashMap<>();
+        sliding.forEach((window, sum) -> {
+            long start = (parseLong(window.split(",")[1]) - 1) / Entry.WINDOW * Entry.WINDOW;
+            peaks.merge(window.split(" ")[0] + " " + start + "," + (start + Entry.WINDOW), sum, Math::max);
+        });
+        compare("sliding", linesOf(sliding), results.get("sliding"));
+        compare("peaks", linesOf(peaks), results.get("peaks"));
         compare("sessions", sessions, results.get("sessions"));
+    }
+
+    private static Set<String> linesOf(Map<String, Long> windows) {
+        Set<String> lines = new HashSet<>();
+        windows.forEach((window, value) -> lines.add(window + "," + value));
+        return lines;
     }
 
     private void joins() {

@@ -75,7 +75,8 @@ final class Trials {
             case "poison" -> poison();
             case "lost-input" -> lostInput();
             case "upgrade" -> upgrade();
-            case "stop" -> stop();
+            case "level" -> raiseLevel(stormSeconds);
+            case "stop" -> new Takeover(run).run();
             default -> throw new IllegalArgumentException("there is no trial " + trial);
         }
     }
@@ -97,11 +98,6 @@ final class Trials {
         Clients.Answer[] answer = {null};
         await(60, () -> (answer[0] = clients.order(what, body)).code() == 200 || answer[0].code() == 400);
         return answer[0];
-    }
-
-    private void restartEverything() {
-        run.disaster();
-        clients.status = Clients.JSON.missingNode();
     }
 
     /** All brokers are down for longer than the idle timeout, while the senders hold their events. */
@@ -304,7 +300,7 @@ final class Trials {
                 remedy("skip-record", body, advice);
             }
             if (op.equals("error")) {
-                restartEverything();
+                run.restartEverything();
             } else {
                 run.calm("after skip-record");
             }
@@ -388,57 +384,24 @@ final class Trials {
         storm.forEach(Run::join);
     }
 
-    /** Goes by the list, since the order's answer may be lost. Returns null if none is complete or under way after ten seconds. */
-    private String awaitSavepoint() {
-        for (long start = now(); now() < start + 300_000_000; sleep(500)) {
-            Clients.Answer list = clients.call(clients.anyNode(), "GET", "/v1/savepoints", null, 3);
-            List<JsonNode> savepoints = list.json().findParents("status").stream().filter(it -> !it.path("status").asText().equals("failed")).toList();
-            if (list.code() == 200 && savepoints.isEmpty() && now() > start + 10_000_000) {
-                note("savepoint-failed", list.body());
-                return null;
-            } else if (!savepoints.isEmpty() && savepoints.getFirst().path("status").asText().equals("complete")) {
-                return savepoints.getFirst().path("id").asText();
-            }
+    /** The job began at feature level 0. In one storm it rises, and from then on the orders that come in bursts are combined. */
+    private void raiseLevel(int stormSeconds) {
+        senders.bursting = true;
+        if (level() != 0) {
+            note("broken", "PR83: the controllers keep the job at level 0, but it has " + clients.status.path("features"));
         }
-        note("savepoint-stuck", "the stop");
-        return null;
+        List<Thread> storm = run.storm(stormSeconds);
+        sleep(stormSeconds * 300L);
+        faults.move();
+        for (long end = now() + 180_000_000; level() < 1 && now() < end; sleep(1000)) {
+            clients.order("raise-feature-level", "{\"confirm\":true}");
+        }
+        note(level() > 0 ? "raised" : "broken", "PR83: after raise-feature-level the job has " + clients.status.path("features"));
+        cluster.controllerOptions.clear();
+        storm.forEach(Run::join);
     }
 
-    /** The job is stopped at a savepoint in a move, under load, and loses every node. Another then takes over, and writes the same topics. */
-    private void stop() throws Exception {
-        String id = null;
-        for (int attempt = 0; attempt < 5 && id == null; attempt++) {
-            Node victim = faults.move()[0];
-            Thread fault = attempt > 1 ? null : spawn("fault", () -> {
-                sleep(run.random.nextInt(1500));
-                faults.blow(run.random.nextBoolean() ? victim : faults.leader(), "kill", "trial");
-            });
-            // A build that cannot stop takes a plain savepoint, to show that the judge sees its repeats.
-            // NO_STOP lets this trial run on a build that cannot stop at a savepoint. Off by default, since the next
-            // job then repeats results. Turn it on only for such a build. No gain was measured. See
-            // journal/runs/promise-checks.md.
-            clients.order("savepoints", System.getenv("NO_STOP") == null ? "{\"stop\":true}" : "{}");
-            id = awaitSavepoint();
-            if (fault != null) {
-                Run.join(fault);
-            }
-        }
-        if (id == null) {
-            note("broken", "PR65: five savepoints failed, the last three with no fault");
-            return;
-        }
-        restartEverything();
-        await(90, () -> !clients.status.path("workers").isEmpty());
-        sleep(8000);
-        note("phase", "heir");
-        cluster.nodes().forEach(Node::kill);
-        cluster.workers.forEach(Node::emptyDisk);
-        cluster.savepoint = id;
-        cluster.job = "heir";
-        sleep(1000);
-        clients.status = Clients.JSON.missingNode();
-        cluster.nodes().forEach(Node::start);
-        run.startJob();
-        run.storm(15).forEach(Run::join);
+    private int level() {
+        return clients.status.at("/features/level").asInt(-1);
     }
 }
