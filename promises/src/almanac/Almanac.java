@@ -22,7 +22,8 @@ public final class Almanac implements JobProvider {
     public Job job(Parameters parameters) {
         Pipeline pipeline = new Pipeline();
         pipeline.from(Job.reading("ticks", Codecs.STRING, Codecs.STRING)
-                        .eventTime(EventTime.of(Almanac::timeOf, Duration.ofMillis(Entry.TICK_LATENESS)).lateTo("late-ticks")))
+                        .eventTime(EventTime.of(Almanac::timeOf, Duration.ofMillis(Entry.TICK_LATENESS))
+                                .lateTo("late-ticks")))
                 .byKey()
                 .process("tallies", new Tallies())
                 .inStage(stage -> stage.keeping(TALLY, PAGES)
@@ -32,25 +33,46 @@ public final class Almanac implements JobProvider {
                 .to(output("tallies"));
 
         Flow<String, String> orders = pipeline.from(idling("orders"));
-        KeyedFlow<String, String> byItem = orders.keyBy(order -> Entry.parse(order).item(), Codecs.STRING, Codecs.STRING);
+        KeyedFlow<String, String> byItem =
+                orders.keyBy(order -> Entry.parse(order).item(), Codecs.STRING, Codecs.STRING);
         Aggregate<String, Long> sum = Aggregate.sum(order -> Entry.parse(order).amount());
-        Flow<String, Windowed<String, Long>> sliding = byItem.window(Windows.sliding(Duration.ofMillis(Entry.WINDOW), Duration.ofMillis(Entry.SLIDE))).aggregate("sliding", sum);
+        Flow<String, Windowed<String, Long>> sliding = byItem.window(
+                        Windows.sliding(Duration.ofMillis(Entry.WINDOW), Duration.ofMillis(Entry.SLIDE)))
+                .aggregate("sliding", sum);
         sliding.map(Almanac::describe).to(output("sliding"));
-        sliding.map(Windowed::value).chained(Codecs.LONG).window(Windows.tumbling(Duration.ofMillis(Entry.WINDOW)))
-                .reduce("peaks", Math::max).map(Almanac::describe).to(output("peaks"));
-        orders.byKey().window(Windows.session(Duration.ofMillis(Entry.GAP)))
-                .aggregate("sessions", sum).map(Almanac::describe).to(output("sessions"));
-        byItem.joinAsOf("priced", pipeline.table(idling("prices")), (order, price) -> idOf(order) + "," + price.map(Almanac::idOf).orElse(0L))
+        sliding.map(Windowed::value)
+                .chained(Codecs.LONG)
+                .window(Windows.tumbling(Duration.ofMillis(Entry.WINDOW)))
+                .reduce("peaks", Math::max)
+                .map(Almanac::describe)
+                .to(output("peaks"));
+        orders.byKey()
+                .window(Windows.session(Duration.ofMillis(Entry.GAP)))
+                .aggregate("sessions", sum)
+                .map(Almanac::describe)
+                .to(output("sessions"));
+        byItem.joinAsOf(
+                        "priced",
+                        pipeline.table(idling("prices")),
+                        (order, price) ->
+                                idOf(order) + "," + price.map(Almanac::idOf).orElse(0L))
                 .to(output("priced"));
-        orders.byKey().intervalJoin("paid", pipeline.from(idling("payments")).byKey(), Duration.ofMillis(-Entry.PAID_BEFORE), Duration.ofMillis(Entry.PAID_AFTER),
+        orders.byKey()
+                .intervalJoin(
+                        "paid",
+                        pipeline.from(idling("payments")).byKey(),
+                        Duration.ofMillis(-Entry.PAID_BEFORE),
+                        Duration.ofMillis(Entry.PAID_AFTER),
                         (order, payment) -> idOf(order) + "," + idOf(payment))
                 .to(output("paid"));
         return pipeline.job();
     }
 
     private static Stage.Builder<String, String> idling(String topic) {
-        return Job.reading(topic, Codecs.STRING, Codecs.STRING).eventTime(
-                EventTime.of(Almanac::timeOf, Duration.ofMillis(Entry.LATENESS)).idleAfter(Duration.ofMillis(Entry.IDLE)).lateTo("late-" + topic));
+        return Job.reading(topic, Codecs.STRING, Codecs.STRING)
+                .eventTime(EventTime.of(Almanac::timeOf, Duration.ofMillis(Entry.LATENESS))
+                        .idleAfter(Duration.ofMillis(Entry.IDLE))
+                        .lateTo("late-" + topic));
     }
 
     private static Output<String, String> output(String topic) {
@@ -90,11 +112,14 @@ public final class Almanac implements JobProvider {
                     byClock = context.state(BY_CLOCK).getOrDefault(tick.a(), 0L);
                     byEvents = context.state(BY_EVENTS).getOrDefault(tick.a(), 0L);
                 }
-                case "alarm" -> context.timers().set(Timer.inProcessingTime(context.timers().nowMillis() + tick.a()).tagged("" + tick.id()));
+                case "alarm" ->
+                    context.timers()
+                            .set(Timer.inProcessingTime(context.timers().nowMillis() + tick.a())
+                                    .tagged("" + tick.id()));
                 case "page" -> context.state(PAGES).put(tick.a(), Entry.page(key, tick.a()));
                 case "exception" -> throw new IllegalStateException("poison " + tick.id());
                 case "error" -> throw new AssertionError("poison " + tick.id());
-                default -> { }
+                default -> {}
             }
             Tally before = context.state(TALLY).orElse(Tally.NONE);
             Tally after = before.next(Rules.mix(before.hash(), tick.id()));

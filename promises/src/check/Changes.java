@@ -52,8 +52,12 @@ final class Changes {
         if (alive && run.calm("at the end")) {
             run.awaitSilence(Customers.outputs(), 12);
             note("finished", "utility");
-            clients.admin.listConsumerGroupOffsets("tidewater." + cluster.job).partitionsToOffsetAndMetadata().get()
-                    .forEach((partition, committed) -> write("group", partition.topic(), partition.partition(), committed.offset()));
+            clients.admin
+                    .listConsumerGroupOffsets("tidewater." + cluster.job)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .forEach((partition, committed) ->
+                            write("group", partition.topic(), partition.partition(), committed.offset()));
         }
     }
 
@@ -64,11 +68,13 @@ final class Changes {
         for (String topic : List.of("usage", "calls", "plans", "audited")) {
             create(new NewTopic(topic, Clients.PARTITIONS, (short) 3).configs(settings));
         }
-        create(new NewTopic("tariffs", 1, (short) 3).configs(Map.of("min.insync.replicas", "2", "cleanup.policy", "compact")));
+        create(new NewTopic("tariffs", 1, (short) 3)
+                .configs(Map.of("min.insync.replicas", "2", "cleanup.policy", "compact")));
         customers.sendHistory();
         run.awaitAnswers();
         Map<TopicPartition, OffsetAndMetadata> read = new HashMap<>();
-        clients.ends(Clients.partitions("usage")).forEach((partition, end) -> read.put(partition, new OffsetAndMetadata(end)));
+        clients.ends(Clients.partitions("usage"))
+                .forEach((partition, end) -> read.put(partition, new OffsetAndMetadata(end)));
         insist(() -> clients.admin.alterConsumerGroupOffsets("old", read).all().get());
         cluster.controllerOptions.addAll(List.of("--start", "usage=group:old"));
         Thread load = spawn("load", customers::load);
@@ -105,8 +111,18 @@ final class Changes {
         int count = customers.partitions == Clients.PARTITIONS ? 9 : 2 * customers.partitions;
         run.faults.move();
         Customers.INPUTS.forEach(topic -> insist(() -> {
-            if (clients.admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions().size() < count) {
-                clients.admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(count))).all().get();
+            if (clients.admin
+                            .describeTopics(List.of(topic))
+                            .allTopicNames()
+                            .get()
+                            .get(topic)
+                            .partitions()
+                            .size()
+                    < count) {
+                clients.admin
+                        .createPartitions(Map.of(topic, NewPartitions.increaseTo(count)))
+                        .all()
+                        .get();
             }
         }));
         note("grown", count);
@@ -115,7 +131,8 @@ final class Changes {
         spawn("operator", () -> {
             for (; customers.partitions == count; sleep(2000)) {
                 if (clients.status.path("coded_problems").toString().contains("input-grew")) {
-                    Customers.INPUTS.forEach(stage -> clients.order("follow-input", "{\"stage\":\"" + stage + "\",\"confirm\":true}"));
+                    Customers.INPUTS.forEach(
+                            stage -> clients.order("follow-input", "{\"stage\":\"" + stage + "\",\"confirm\":true}"));
                 }
             }
         });
@@ -135,7 +152,10 @@ final class Changes {
         sleep(run.random.nextInt(1500));
         run.faults.blow(victim, run.faults.any(List.of("kill-empty", "kill", "pause-long")), "trap");
         if (!await(180, () -> customers.lastAudit > 0)) {
-            note("broken", "PR92: three minutes after the new nodes started, the new stage has had no result: " + clients.status.path("health"));
+            note(
+                    "broken",
+                    "PR92: three minutes after the new nodes started, the new stage has had no result: "
+                            + clients.status.path("health"));
         }
         old.forEach(Changes::restartOnTheNewGraph);
     }
@@ -154,8 +174,11 @@ final class Changes {
     /** An hour and a minute pass for every node while the job is down, with records unread between its stages. Once those topics are trimmed, all disks are lost. */
     private void trim() throws Exception {
         List<TopicPartition> between = clients.admin.listTopics().names().get().stream()
-                .filter(topic -> topic.startsWith("tidewater." + cluster.job + ".to.")).flatMap(topic -> Clients.partitions(topic).stream()).toList();
-        // Only what is written by now will be old enough to go, and a new job reads no call until it has loaded the plans.
+                .filter(topic -> topic.startsWith("tidewater." + cluster.job + ".to."))
+                .flatMap(topic -> Clients.partitions(topic).stream())
+                .toList();
+        // Only what is written by now will be old enough to go, and a new job reads no call until it has loaded the
+        // plans.
         if (!await(120, () -> !clients.ends(between).containsValue(0L))) {
             note("harness-error", "some partitions between stages have nothing to trim: " + clients.ends(between));
         }
@@ -169,10 +192,13 @@ final class Changes {
         try (var consumer = Clients.consumer()) {
             run.calm("an hour later");
             // Workers say what may go after five minutes, and the leader looks every five.
-            boolean trimmed = await(660, () -> !consumer.beginningOffsets(between).containsValue(0L));
+            boolean trimmed =
+                    await(660, () -> !consumer.beginningOffsets(between).containsValue(0L));
             Map<TopicPartition, Long> starts = consumer.beginningOffsets(between);
             boolean keptTheRest = between.stream().allMatch(partition -> starts.get(partition) <= old.get(partition));
-            note(trimmed && keptTheRest ? "trimmed" : "broken", "PR94: the topics between stages begin at " + starts + ", and are an hour old up to " + old);
+            note(
+                    trimmed && keptTheRest ? "trimmed" : "broken",
+                    "PR94: the topics between stages begin at " + starts + ", and are an hour old up to " + old);
         }
         run.disaster();
     }

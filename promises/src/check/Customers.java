@@ -16,7 +16,8 @@ import org.apache.kafka.common.TopicPartition;
 /** The clients of the utility job. A key sends its next event to a topic only when its last has been acknowledged, so its ids give its order. */
 final class Customers {
     static final List<String> INPUTS = List.of("usage", "calls", "plans");
-    private static final List<String> OUTPUTS = List.of("metered", "metered-again", "bills", "audited", "planned", "counted", "totals", "too-late");
+    private static final List<String> OUTPUTS =
+            List.of("metered", "metered-again", "bills", "audited", "planned", "counted", "totals", "too-late");
     private static final int METERS = 300, CALLERS = 150;
 
     private final Clients clients;
@@ -25,6 +26,7 @@ final class Customers {
     private final Set<String> awaitingAnswer = ConcurrentHashMap.newKeySet();
     /** How many partitions each sender, which is a topic and a key, believes that its topic has. */
     private final Map<String, Integer> believed = new HashMap<>();
+
     volatile int partitions = Clients.PARTITIONS;
     volatile boolean sending = true;
     volatile long lastAudit;
@@ -37,7 +39,12 @@ final class Customers {
     /** A post is: topic, partition, offset, start, end, key, text. That of the operation "delete" is sent as a tombstone. */
     private void post(String topic, int partition, String key, long time, String op) {
         Entry entry = new Entry(clients.ids.incrementAndGet(), time, op, random.nextInt(20));
-        var record = new ProducerRecord<>(topic, partition, topic.equals("usage") ? null : Long.valueOf(time), key, op.equals("delete") ? null : entry.text());
+        var record = new ProducerRecord<>(
+                topic,
+                partition,
+                topic.equals("usage") ? null : Long.valueOf(time),
+                key,
+                op.equals("delete") ? null : entry.text());
         record.headers().add("trace", ("t" + entry.id()).getBytes(UTF_8));
         long start = now();
         clients.unanswered.incrementAndGet();
@@ -79,13 +86,20 @@ final class Customers {
     void load() {
         for (long turn = 0; sending; turn++, sleep(20)) {
             for (int i = 0; i < 2; i++) {
-                use(random.nextInt(METERS), now() / 1000 - random.nextInt(random.nextInt(30) == 0 ? 30_000 : 1000), "use");
+                use(
+                        random.nextInt(METERS),
+                        now() / 1000 - random.nextInt(random.nextInt(30) == 0 ? 30_000 : 1000),
+                        "use");
             }
             // A caller's plan changes just before and just after some of its calls.
             int busy = (int) (turn / 5 % CALLERS);
             postFor(random.nextBoolean() ? busy : random.nextInt(CALLERS), "calls", now() / 1000, "call");
             if (turn % 2 == 0) {
-                postFor(random.nextBoolean() ? busy : random.nextInt(CALLERS), "plans", now() / 1000, random.nextInt(8) == 0 ? "delete" : "plan");
+                postFor(
+                        random.nextBoolean() ? busy : random.nextInt(CALLERS),
+                        "plans",
+                        now() / 1000,
+                        random.nextInt(8) == 0 ? "delete" : "plan");
             }
             if (turn % 50 == 0) {
                 post("tariffs", 0, "tariff", now() / 1000, "tariff");
@@ -112,8 +126,17 @@ final class Customers {
             consumer.assign(outputs());
             while (true) {
                 for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(200))) {
-                    write("results", now(), record.topic(), record.partition(), record.offset(), record.key(), record.value(),
-                            Clients.header(record, "trace"), Clients.header(record, "tidewater-event-time"), Clients.header(record, "tidewater-id"));
+                    write(
+                            "results",
+                            now(),
+                            record.topic(),
+                            record.partition(),
+                            record.offset(),
+                            record.key(),
+                            record.value(),
+                            Clients.header(record, "trace"),
+                            Clients.header(record, "tidewater-event-time"),
+                            Clients.header(record, "tidewater-id"));
                     clients.onResult(record);
                     lastAudit = record.topic().equals("audited") ? now() : lastAudit;
                 }
@@ -122,6 +145,8 @@ final class Customers {
     }
 
     static List<TopicPartition> outputs() {
-        return OUTPUTS.stream().flatMap(topic -> Clients.partitions(topic).stream()).toList();
+        return OUTPUTS.stream()
+                .flatMap(topic -> Clients.partitions(topic).stream())
+                .toList();
     }
 }

@@ -21,8 +21,13 @@ public final class Judge {
 
     /** A record of an output, with the time at which the consumer had it. */
     record Step(long seen, String text) {
-        String[] fields() { return text.split(","); }
-        int n() { return Integer.parseInt(text.substring(0, text.indexOf(','))); }
+        String[] fields() {
+            return text.split(",");
+        }
+
+        int n() {
+            return Integer.parseInt(text.substring(0, text.indexOf(',')));
+        }
     }
 
     record Read(String node, long start, long end, String kind, boolean stale, long offset, String shown) {}
@@ -30,10 +35,13 @@ public final class Judge {
     record Sent(String sender, long n, long hash, long time) {}
 
     record Saved(long offset, String value, String digest) {
-        int n() { return value.equals("none") ? 0 : Integer.parseInt(value.substring(0, value.indexOf(','))); }
+        int n() {
+            return value.equals("none") ? 0 : Integer.parseInt(value.substring(0, value.indexOf(',')));
+        }
     }
 
-    final Map<String, List<String>> broken = new TreeMap<>(Comparator.comparingInt(id -> Integer.parseInt(id.substring(2))));
+    final Map<String, List<String>> broken =
+            new TreeMap<>(Comparator.comparingInt(id -> Integer.parseInt(id.substring(2))));
     final Map<String, Long> totals = new LinkedHashMap<>();
     final List<String> remarks = new ArrayList<>(), errors = new ArrayList<>();
     private final Map<String, Long> counts = new HashMap<>();
@@ -43,9 +51,11 @@ public final class Judge {
     private final List<String[]> timeline = new ArrayList<>();
     /** The record's time for each time of day, since the machine's clock may be set during a run. */
     private final TreeMap<Long, Long> clock = new TreeMap<>(Map.of(0L, 0L));
+
     private final Map<String, List<Due>> due = new HashMap<>();
     /** For each record that must be set aside, by partition and offset: the topics that may have it, its key and its value. */
     private final Map<String, String[]> aside = new HashMap<>();
+
     private final long[] watermarks = new long[Clients.PARTITIONS];
     private final Map<Long, long[]> sends = new HashMap<>();
     private final Map<String, Map<String, Saved>> exports = new TreeMap<>();
@@ -68,8 +78,10 @@ public final class Judge {
             System.out.println("BROKEN " + id + ", " + judge.counts.get(id) + " times:");
             examples.forEach(example -> System.out.println("    " + example));
         });
-        System.out.println(!judge.broken.isEmpty() ? "FAILED: " + String.join(" ", judge.broken.keySet())
-                : judge.errors.isEmpty() ? "PASSED: every promise that this check covers held." : "INCOMPLETE");
+        System.out.println(
+                !judge.broken.isEmpty()
+                        ? "FAILED: " + String.join(" ", judge.broken.keySet())
+                        : judge.errors.isEmpty() ? "PASSED: every promise that this check covers held." : "INCOMPLETE");
         System.exit(!judge.broken.isEmpty() ? 1 : judge.errors.isEmpty() ? 0 : 2);
     }
 
@@ -88,7 +100,10 @@ public final class Judge {
     void each(String file, Consumer<String[]> action) {
         if (Files.exists(dir.resolve(file))) {
             try (Stream<String> lines = Files.lines(dir.resolve(file))) {
-                (doctored.containsKey(file) ? doctored.get(file).apply(new ArrayList<>(lines.toList())).stream() : lines).forEach(line -> action.accept(line.split("\t")));
+                (doctored.containsKey(file)
+                                ? doctored.get(file).apply(new ArrayList<>(lines.toList())).stream()
+                                : lines)
+                        .forEach(line -> action.accept(line.split("\t")));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -104,7 +119,10 @@ public final class Judge {
         each("clock", f -> clock.put(parseLong(f[0]), parseLong(f[1])));
         timeline();
         input();
-        each("exports", f -> exports.computeIfAbsent(f[0], it -> new HashMap<>()).put(f[1], new Saved(parseLong(f[2]), f[3], f[4] + " " + f[5] + " " + f[6])));
+        each(
+                "exports",
+                f -> exports.computeIfAbsent(f[0], it -> new HashMap<>())
+                        .put(f[1], new Saved(parseLong(f[2]), f[3], f[4] + " " + f[5] + " " + f[6])));
         notes("savepoint-complete").forEach(note -> asked.put(note[2].split(" ")[0], parseLong(note[2].split(" ")[1])));
         totals.put("exports of savepoints compared", (long) exports.size());
         service();
@@ -136,12 +154,17 @@ public final class Judge {
             errors.add("the run did not reach its end");
         }
         notes("trap-missed").forEach(note -> errors.add("the trap missed: " + note[2]));
-        notes("broken").forEach(note -> fail(note[2].split(": ", 2)[0], Tape.clock(parseLong(note[0])) + " " + note[2].split(": ", 2)[1]));
+        notes("broken")
+                .forEach(note -> fail(
+                        note[2].split(": ", 2)[0], Tape.clock(parseLong(note[0])) + " " + note[2].split(": ", 2)[1]));
         notes("never-calm").forEach(note -> fail("PR16 PR41", "three minutes " + note[2]));
         notes("kafka-stuck").forEach(note -> fail("PR16 PR18", note[2]));
         notes("idle-worker").forEach(note -> fail("PR54", "an active worker has no ranges: " + note[2]));
-        notes("savepoint-stuck").forEach(note -> fail("PR65", "neither complete nor failed when the check stopped waiting: " + note[2]));
-        notes("export-failed").forEach(note -> fail("PR19 PR63", "a complete savepoint cannot be exported: " + note[2]));
+        notes("savepoint-stuck")
+                .forEach(
+                        note -> fail("PR65", "neither complete nor failed when the check stopped waiting: " + note[2]));
+        notes("export-failed")
+                .forEach(note -> fail("PR19 PR63", "a complete savepoint cannot be exported: " + note[2]));
         notes("savepoint-failed").forEach(note -> count("savepoints that failed"));
         notes("fault").forEach(note -> count("faults"));
         notes("calm").forEach(note -> count("times that the job came to rest"));
@@ -150,11 +173,14 @@ public final class Judge {
             boolean termed = note[2].endsWith("after-sigterm");
             if (code == 137) {
                 // No process gives itself SIGKILL, so this is one more fault, dealt by the machine.
-                remarks.add(Tape.clock(parseLong(note[0])) + " something other than the check killed " + note[2].split(" ")[0] + ". See whether memory ran out.");
+                remarks.add(Tape.clock(parseLong(note[0])) + " something other than the check killed "
+                        + note[2].split(" ")[0] + ". See whether memory ran out.");
             } else if (code == 1 && note[2].contains(" other-code ")) {
                 count("workers refused for their code");
             } else if (!(code == 0 && (termed || note[2].startsWith("w")) || code == 143 && termed)) {
-                fail(code == 75 ? "PR42 PR58" : termed ? "PR42 PR55" : "PR42", Tape.clock(parseLong(note[0])) + " a node exited: " + note[2]);
+                fail(
+                        code == 75 ? "PR42 PR58" : termed ? "PR42 PR55" : "PR42",
+                        Tape.clock(parseLong(note[0])) + " a node exited: " + note[2]);
             }
         }
     }
@@ -165,7 +191,9 @@ public final class Judge {
         each("sends", f -> {
             count("events " + f[1]);
             if (f[1].equals("acked")) {
-                sends.put(parseLong(f[0]), new long[] {parseLong(f[2]), parseLong(f[3]), parseLong(f[4]), parseLong(f[5])});
+                sends.put(
+                        parseLong(f[0]),
+                        new long[] {parseLong(f[2]), parseLong(f[3]), parseLong(f[4]), parseLong(f[5])});
             } else if (f[1].equals("aborted")) {
                 aborted.add(parseLong(f[0]));
             }
@@ -191,13 +219,17 @@ public final class Judge {
             } else if (event.op().equals("throw")) {
                 aside.put(f[0] + ":" + f[1], new String[] {"rejects", f[2], f[3]});
             } else {
-                due.computeIfAbsent(f[2], it -> new ArrayList<>()).add(new Due(event, partition, parseLong(f[1]), watermarks[partition]));
+                due.computeIfAbsent(f[2], it -> new ArrayList<>())
+                        .add(new Due(event, partition, parseLong(f[1]), watermarks[partition]));
             }
             watermarks[partition] = Math.max(watermarks[partition], event.time() - Rules.LATENESS - 1);
         });
         sends.forEach((id, send) -> {
             if (!logged.contains(id)) {
-                fail("PR1 PR18 PR19", "event " + id + " was acknowledged at " + Tape.clock(send[1]) + " as " + send[2] + ":" + send[3] + ", and is not in the log");
+                fail(
+                        "PR1 PR18 PR19",
+                        "event " + id + " was acknowledged at " + Tape.clock(send[1]) + " as " + send[2] + ":" + send[3]
+                                + ", and is not in the log");
             }
         });
     }
@@ -225,6 +257,7 @@ public final class Judge {
         final Map<String, List<Read>> reads = new HashMap<>();
         /** For each key, when a step of that number was shown to somebody. */
         final Map<String, List<long[]>> shown = new HashMap<>();
+
         final Map<String, List<Sent>> sent = new HashMap<>();
         final boolean finished;
         final String heir;
@@ -243,7 +276,12 @@ public final class Judge {
 
         void judge() {
             if (parent != null) {
-                start.forEach((key, saved) -> steps.put(key, new ArrayList<>(parent.steps.getOrDefault(key, List.of()).stream().limit(saved.n()).map(step -> new Step(0, step.text)).toList())));
+                start.forEach((key, saved) -> steps.put(
+                        key,
+                        new ArrayList<>(parent.steps.getOrDefault(key, List.of()).stream()
+                                .limit(saved.n())
+                                .map(step -> new Step(0, step.text))
+                                .toList())));
             }
             outputs();
             loadReads();
@@ -268,8 +306,11 @@ public final class Judge {
             for (String output : Clients.OUTPUTS) {
                 Map<Long, Long> places = new HashMap<>();
                 each(name + "." + output, f -> {
-                    // A stock consumer starts again from the beginning if a broker that was paused says that its offset is out of range.
-                    Long earlier = places.put(parseLong(f[2]) * Clients.PARTITIONS + parseLong(f[1]), Rules.mix(Rules.mix(0, f[3]), f[4]));
+                    // A stock consumer starts again from the beginning if a broker that was paused says that its offset
+                    // is out of range.
+                    Long earlier = places.put(
+                            parseLong(f[2]) * Clients.PARTITIONS + parseLong(f[1]),
+                            Rules.mix(Rules.mix(0, f[3]), f[4]));
                     if (earlier != null && earlier == Rules.mix(Rules.mix(0, f[3]), f[4])) {
                         count("records that the consumer read again at the same offset");
                         return;
@@ -283,12 +324,25 @@ public final class Judge {
                     if (output.equals("late") || output.equals("rejects")) {
                         String[] expected = aside.get(f[5] + ":" + f[6]);
                         String id = output.equals("late") ? "PR32" : "PR23";
-                        if (expected == null || !expected[0].contains(output) || !expected[1].equals(f[3]) || !expected[2].equals(f[4])) {
-                            wrong(id, f[3], output + " has " + f[5] + ":" + f[6] + " " + f[4] + ", which does not belong there");
+                        if (expected == null
+                                || !expected[0].contains(output)
+                                || !expected[1].equals(f[3])
+                                || !expected[2].equals(f[4])) {
+                            wrong(
+                                    id,
+                                    f[3],
+                                    output + " has " + f[5] + ":" + f[6] + " " + f[4]
+                                            + ", which does not belong there");
                         } else if (!setAside.add(f[5] + ":" + f[6])) {
                             wrong(id + " PR2", f[3], output + " has " + f[5] + ":" + f[6] + " twice");
-                        } else if (start != null && start.containsKey(f[3]) && !expected[0].contains(" ") && parseLong(f[6]) < start.get(f[3]).offset) {
-                            wrong(id, f[3], output + " has " + f[5] + ":" + f[6] + ", which is from before the savepoint");
+                        } else if (start != null
+                                && start.containsKey(f[3])
+                                && !expected[0].contains(" ")
+                                && parseLong(f[6]) < start.get(f[3]).offset) {
+                            wrong(
+                                    id,
+                                    f[3],
+                                    output + " has " + f[5] + ":" + f[6] + ", which is from before the savepoint");
                         }
                         return;
                     }
@@ -296,7 +350,9 @@ public final class Judge {
                         wrong("PR21", f[3], "a record of " + output + " is in partition " + f[1]);
                     }
                     Step step = new Step(parseLong(f[0]), f[4]);
-                    (output.equals("latest") ? latest : steps).computeIfAbsent(f[3], it -> new ArrayList<>()).add(step);
+                    (output.equals("latest") ? latest : steps)
+                            .computeIfAbsent(f[3], it -> new ArrayList<>())
+                            .add(step);
                     show(f[3], step.seen, step.n());
                     if (output.equals("merged") && step.fields()[1].equals("R")) {
                         show(step.fields()[2], step.seen, parseLong(step.fields()[3]));
@@ -304,15 +360,27 @@ public final class Judge {
                 });
             }
             aside.forEach((place, expected) -> {
-                boolean after = start == null || start.containsKey(expected[1]) && !expected[0].contains(" ") && parseLong(place.split(":")[1]) >= start.get(expected[1]).offset;
+                boolean after = start == null
+                        || start.containsKey(expected[1])
+                                && !expected[0].contains(" ")
+                                && parseLong(place.split(":")[1]) >= start.get(expected[1]).offset;
                 if (finished && after && !setAside.contains(place)) {
-                    wrong(expected[0].equals("late") ? "PR32" : "PR23", expected[1], place + " " + expected[2] + " never came to " + expected[0]);
+                    wrong(
+                            expected[0].equals("late") ? "PR32" : "PR23",
+                            expected[1],
+                            place + " " + expected[2] + " never came to " + expected[0]);
                 }
             });
             each("dumps", f -> {
                 long[] digest = digests.getOrDefault(f[0] + "\t" + f[1], new long[2]);
-                if (f[0].startsWith(name) && finished && (digest[0] != parseLong(f[2]) || digest[1] != parseLong(f[3]))) {
-                    wrong("PR4 PR19", f[0] + "-" + f[1], "a consumer saw " + digest[0] + " records as they came, and a later one " + f[2] + " that differ");
+                if (f[0].startsWith(name)
+                        && finished
+                        && (digest[0] != parseLong(f[2]) || digest[1] != parseLong(f[3]))) {
+                    wrong(
+                            "PR4 PR19",
+                            f[0] + "-" + f[1],
+                            "a consumer saw " + digest[0] + " records as they came, and a later one " + f[2]
+                                    + " that differ");
                 }
             });
         }
@@ -330,16 +398,34 @@ public final class Judge {
                 }
                 boolean answered = f[7].equals("200") || f[7].equals("404") && f[4].equals("view");
                 count(answered ? "reads answered" : "reads that failed");
-                if (blind.stream().anyMatch(note -> parseLong(note[2]) < parseLong(f[2]) && parseLong(f[3]) < parseLong(note[0]))) {
+                if (blind.stream()
+                        .anyMatch(
+                                note -> parseLong(note[2]) < parseLong(f[2]) && parseLong(f[3]) < parseLong(note[0]))) {
                     count(answered ? "reads answered with no controller" : "reads that failed with no controller");
                 }
                 if (answered) {
-                    reads.computeIfAbsent(f[5], it -> new ArrayList<>()).add(new Read(f[1], parseLong(f[2]), parseLong(f[3]), f[4], f[6].equals("true"), parseLong(f[9]), f[10]));
-                    if (!f[11].equals("-") && !owners.computeIfAbsent(f[8], it -> f[11]).equals(f[11])) {
-                        wrong("PR6", f[5], "epoch " + f[8] + " was answered for by both " + owners.get(f[8]) + " and " + f[11]);
+                    reads.computeIfAbsent(f[5], it -> new ArrayList<>())
+                            .add(new Read(
+                                    f[1],
+                                    parseLong(f[2]),
+                                    parseLong(f[3]),
+                                    f[4],
+                                    f[6].equals("true"),
+                                    parseLong(f[9]),
+                                    f[10]));
+                    if (!f[11].equals("-")
+                            && !owners.computeIfAbsent(f[8], it -> f[11]).equals(f[11])) {
+                        wrong(
+                                "PR6",
+                                f[5],
+                                "epoch " + f[8] + " was answered for by both " + owners.get(f[8]) + " and " + f[11]);
                     }
                 } else if (!f[7].equals("0") && !f[7].equals("503")) {
-                    wrong("PR27 PR59", f[5], "a read from " + f[1] + " at " + Tape.clock(parseLong(f[2])) + " was answered with " + f[7] + " " + f[10]);
+                    wrong(
+                            "PR27 PR59",
+                            f[5],
+                            "a read from " + f[1] + " at " + Tape.clock(parseLong(f[2])) + " was answered with " + f[7]
+                                    + " " + f[10]);
                 }
             });
         }
@@ -352,11 +438,17 @@ public final class Judge {
                     chain.add(step);
                 } else if (step.n() <= chain.size()) {
                     Step first = chain.get(step.n() - 1);
-                    wrong(first.text.equals(step.text) ? "PR2 PR21" : "PR2 PR4 PR6 PR21", key,
-                            "step " + first.text + " was published again at " + Tape.clock(step.seen) + (first.text.equals(step.text) ? "" : " as " + step.text));
+                    wrong(
+                            first.text.equals(step.text) ? "PR2 PR21" : "PR2 PR4 PR6 PR21",
+                            key,
+                            "step " + first.text + " was published again at " + Tape.clock(step.seen)
+                                    + (first.text.equals(step.text) ? "" : " as " + step.text));
                 } else {
                     boolean later = steps.get(key).stream().anyMatch(other -> other.n() == chain.size() + 1);
-                    wrong(later ? "PR3 PR21" : "PR1 PR21", key, "step " + step.n() + " follows step " + chain.size() + " at " + Tape.clock(step.seen));
+                    wrong(
+                            later ? "PR3 PR21" : "PR1 PR21",
+                            key,
+                            "step " + step.n() + " follows step " + chain.size() + " at " + Tape.clock(step.seen));
                     return null;
                 }
             }
@@ -374,7 +466,8 @@ public final class Judge {
             Map<Integer, List<Read>> pages = new HashMap<>();
             for (Read read : reads.getOrDefault(key, List.of())) {
                 if (read.kind.equals("cells") || read.kind.equals("trail")) {
-                    pages.computeIfAbsent(eventsBefore(events, read.offset), it -> new ArrayList<>()).add(read);
+                    pages.computeIfAbsent(eventsBefore(events, read.offset), it -> new ArrayList<>())
+                            .add(read);
                 }
             }
             Map<Read, Integer> matched = new HashMap<>();
@@ -385,16 +478,26 @@ public final class Judge {
                 Head head = heads.getLast();
                 for (Read read : pages.getOrDefault((int) head.events(), List.of())) {
                     long from = parseLong(read.shown.split(",")[0]);
-                    long hash = read.kind.equals("cells") ? Rules.fold(0, model.scan(from, from + 40, false, 12)) : Rules.foldList(0, model.walk(false, 12));
+                    long hash = read.kind.equals("cells")
+                            ? Rules.fold(0, model.scan(from, from + 40, false, 12))
+                            : Rules.foldList(0, model.walk(false, 12));
                     if (read.shown.equals(from + "," + hash)) {
                         matched.put(read, n);
                     }
                 }
                 for (String export : saves.getOrDefault(n, List.of())) {
                     Saved saved = exports.get(export).get(key);
-                    if (saved == null ? !events.isEmpty() && events.getFirst().offset < lowestOffset(export, events.getFirst().partition)
-                            : !saved.value.equals(head.text()) || !saved.digest.equals(model.digest()) || eventsBefore(events, saved.offset) != head.events()) {
-                        wrong("PR61" + (export.endsWith("last") ? " PR63" : ""), key, export + " has " + saved + " where the replay has " + head.text() + " " + model.digest());
+                    if (saved == null
+                            ? !events.isEmpty()
+                                    && events.getFirst().offset < lowestOffset(export, events.getFirst().partition)
+                            : !saved.value.equals(head.text())
+                                    || !saved.digest.equals(model.digest())
+                                    || eventsBefore(events, saved.offset) != head.events()) {
+                        wrong(
+                                "PR61" + (export.endsWith("last") ? " PR63" : ""),
+                                key,
+                                export + " has " + saved + " where the replay has " + head.text() + " "
+                                        + model.digest());
                     }
                 }
                 if (n == chain.size()) {
@@ -412,16 +515,29 @@ public final class Judge {
                 watermark = parseLong(f[7]);
                 if (f[1].equals("E")) {
                     if (next == null || next.event.id() != cause) {
-                        int index = events.stream().map(it -> it.event.id()).toList().indexOf(cause);
-                        boolean comes = next != null && chain.stream().anyMatch(other -> other.text.contains(",E," + next.event.id() + ","));
-                        wrong(index < 0 ? "PR4 PR30 PR32" : index < head.events() ? "PR2" : comes ? "PR3" : "PR1", key, "step " + step.text + " comes where the log has " + next);
+                        int index = events.stream()
+                                .map(it -> it.event.id())
+                                .toList()
+                                .indexOf(cause);
+                        boolean comes = next != null
+                                && chain.stream().anyMatch(other -> other.text.contains(",E," + next.event.id() + ","));
+                        wrong(
+                                index < 0 ? "PR4 PR30 PR32" : index < head.events() ? "PR2" : comes ? "PR3" : "PR1",
+                                key,
+                                "step " + step.text + " comes where the log has " + next);
                         return false;
                     } else if (!model.eventTimers.isEmpty() && model.eventTimers.first() <= next.watermark) {
-                        wrong("PR31", key, "the timer at " + model.eventTimers.first() + " did not fire before step " + step.text);
+                        wrong(
+                                "PR31",
+                                key,
+                                "the timer at " + model.eventTimers.first() + " did not fire before step " + step.text);
                         return false;
                     }
                     long answer = parseLong(f[4]);
-                    if (answer > 0 && step.seen > 0 && !answers.getOrDefault(name + "." + cause, Set.of()).contains(answer)) {
+                    if (answer > 0
+                            && step.seen > 0
+                            && !answers.getOrDefault(name + "." + cause, Set.of())
+                                    .contains(answer)) {
                         wrong("PR38", key, "the service never gave the answer in step " + step.text);
                     }
                     heads.add(Rules.event(model, head, next.event, now, f[5], answer));
@@ -429,7 +545,8 @@ public final class Judge {
                     long[] send = sends.get(cause);
                     if (parent == null && send != null) {
                         latencies.add(new long[] {send[0], step.seen - send[0]});
-                        long processed = Math.min(step.seen, clock.floorEntry(now).getValue() + (now - clock.floorKey(now)) * 1000);
+                        long processed = Math.min(
+                                step.seen, clock.floorEntry(now).getValue() + (now - clock.floorKey(now)) * 1000);
                         worked.get(next.partition).add(processed / 100_000 * 100_000);
                         if (processed - send[1] > 30_000_000) {
                             waited.add(new long[] {next.partition, send[1], processed, cause});
@@ -438,8 +555,14 @@ public final class Judge {
                 } else {
                     boolean eventTime = f[1].equals("T");
                     Long first = (eventTime ? model.eventTimers : model.alarms).pollFirst();
-                    if (first == null || first != cause || cause > (!eventTime ? now : next == null ? last : next.watermark)) {
-                        wrong(eventTime ? "PR31" : "PR31 PR35", key, "step " + step.text + " fires a timer that is not due; the first is " + first + ", and the next event " + next);
+                    if (first == null
+                            || first != cause
+                            || cause > (!eventTime ? now : next == null ? last : next.watermark)) {
+                        wrong(
+                                eventTime ? "PR31" : "PR31 PR35",
+                                key,
+                                "step " + step.text + " fires a timer that is not due; the first is " + first
+                                        + ", and the next event " + next);
                         return false;
                     }
                     heads.add(Rules.timer(model, head, eventTime, cause, now, f[5]));
@@ -447,30 +570,54 @@ public final class Judge {
                     count("timers fired");
                 }
                 if (heads.getLast().hash() != parseLong(f[6])) {
-                    wrong("PR28 PR19 PR20 PR44", key, "step " + step.text + " read other state than its earlier steps had left; the event is " + next);
+                    wrong(
+                            "PR28 PR19 PR20 PR44",
+                            key,
+                            "step " + step.text + " read other state than its earlier steps had left; the event is "
+                                    + next);
                     return false;
                 } else if (model.relayed != null) {
-                    sent.computeIfAbsent(model.relayed.group(), it -> new ArrayList<>()).add(new Sent(key, model.relayed.n(), model.relayed.hash(), time));
+                    sent.computeIfAbsent(model.relayed.group(), it -> new ArrayList<>())
+                            .add(new Sent(key, model.relayed.n(), model.relayed.hash(), time));
                 }
                 count("steps replayed");
             }
             if (finished && heads.getLast().events() < events.size()) {
-                wrong("PR1", key, "no result came for " + events.get((int) heads.getLast().events()));
-            } else if (finished && (!model.alarms.isEmpty() || !model.eventTimers.headSet(last, true).isEmpty())) {
+                wrong(
+                        "PR1",
+                        key,
+                        "no result came for " + events.get((int) heads.getLast().events()));
+            } else if (finished
+                    && (!model.alarms.isEmpty()
+                            || !model.eventTimers.headSet(last, true).isEmpty())) {
                 wrong("PR31", key, "timers never fired: " + model.alarms + " " + model.eventTimers);
             }
-            List<String> values = Stream.concat(Stream.of("none"), heads.stream().skip(1).map(Head::text)).toList();
+            List<String> values = Stream.concat(
+                            Stream.of("none"), heads.stream().skip(1).map(Head::text))
+                    .toList();
             upserts(key, values);
-            saves.keySet().stream().filter(n -> n > chain.size()).forEach(n -> wrong("PR61", key, saves.get(n) + " has step " + n + ", which was never published"));
+            saves.keySet().stream()
+                    .filter(n -> n > chain.size())
+                    .forEach(n -> wrong("PR61", key, saves.get(n) + " has step " + n + ", which was never published"));
             for (Read read : reads.getOrDefault(key, List.of())) {
                 boolean page = read.kind.equals("cells") || read.kind.equals("trail");
                 int n = page ? matched.getOrDefault(read, -1) : numberOf(read.shown);
-                if (!finished && (page ? eventsBefore(events, read.offset) >= heads.getLast().events() : n > chain.size())) {
+                if (!finished
+                        && (page
+                                ? eventsBefore(events, read.offset)
+                                        >= heads.getLast().events()
+                                : n > chain.size())) {
                     continue;
                 } else if (page ? n < 0 : n > chain.size() || !values.get(n).equals(read.shown)) {
-                    wrong("PR4" + (page ? " PR5 PR26" : "") + (read.stale ? " PR25" : ""), key, describe(read) + " shows what was never committed");
+                    wrong(
+                            "PR4" + (page ? " PR5 PR26" : "") + (read.stale ? " PR25" : ""),
+                            key,
+                            describe(read) + " shows what was never committed");
                 } else if (heads.get(n).events() != eventsBefore(events, read.offset)) {
-                    wrong("PR5" + (n == 0 ? " PR27" : "") + (read.stale ? " PR25" : ""), key, describe(read) + ", where the log has " + eventsBefore(events, read.offset) + " events");
+                    wrong(
+                            "PR5" + (n == 0 ? " PR27" : "") + (read.stale ? " PR25" : ""),
+                            key,
+                            describe(read) + ", where the log has " + eventsBefore(events, read.offset) + " events");
                 } else {
                     answered(key, read, n, !page);
                 }
@@ -492,16 +639,25 @@ public final class Judge {
         private Map<Integer, List<String>> savesOf(String key) {
             Map<Integer, List<String>> saves = new HashMap<>();
             if (parent == null) {
-                exports.forEach((export, keys) -> saves.computeIfAbsent(keys.containsKey(key) ? keys.get(key).n() : 0, it -> new ArrayList<>()).add(export));
+                exports.forEach((export, keys) -> saves.computeIfAbsent(
+                                keys.containsKey(key) ? keys.get(key).n() : 0, it -> new ArrayList<>())
+                        .add(export));
             }
             return saves;
         }
 
         private void upserts(String key, List<String> values) {
-            int before = start == null || !start.containsKey(key) ? 0 : start.get(key).n();
+            int before = start == null || !start.containsKey(key)
+                    ? 0
+                    : start.get(key).n();
             for (Step step : latest.getOrDefault(key, List.of())) {
-                if (step.n() <= before || step.n() < values.size() && !values.get(step.n()).equals(step.text)) {
-                    wrong("PR22", key, "the upsert " + step.text + " at " + Tape.clock(step.seen) + " follows that of step " + before + ", or was never committed");
+                if (step.n() <= before
+                        || step.n() < values.size() && !values.get(step.n()).equals(step.text)) {
+                    wrong(
+                            "PR22",
+                            key,
+                            "the upsert " + step.text + " at " + Tape.clock(step.seen) + " follows that of step "
+                                    + before + ", or was never committed");
                 }
                 before = step.n();
             }
@@ -528,14 +684,27 @@ public final class Judge {
             for (int n = 0; true; n++) {
                 for (String export : saves.getOrDefault(n, List.of())) {
                     Map<String, Saved> keys = exports.get(export);
-                    long timers = open.keySet().stream().mapToLong(window -> Rules.mix(1, (window + 1) * Rules.WINDOW - 1)).sum();
-                    if (n > 0 && !(keys.get(group).value + " " + keys.get(group).digest).equals(values.getLast() + " " + (Model.digestOf(last) + Model.digestOf(open)) + " 0 " + timers)) {
-                        wrong("PR61", group, export + " has " + keys.get(group) + ", which is not the state after step " + n);
+                    long timers = open.keySet().stream()
+                            .mapToLong(window -> Rules.mix(1, (window + 1) * Rules.WINDOW - 1))
+                            .sum();
+                    if (n > 0
+                            && !(keys.get(group).value + " " + keys.get(group).digest)
+                                    .equals(values.getLast() + " " + (Model.digestOf(last) + Model.digestOf(open))
+                                            + " 0 " + timers)) {
+                        wrong(
+                                "PR61",
+                                group,
+                                export + " has " + keys.get(group) + ", which is not the state after step " + n);
                     }
                     expected.forEach((sender, rest) -> {
                         int saved = keys.containsKey(sender) ? keys.get(sender).n() : 0;
                         if (last.getOrDefault(sender, 0L) > saved || !rest.isEmpty() && rest.peek().n <= saved) {
-                            wrong("PR62", group, export + " has " + sender + " at step " + saved + ", and the group has had its step " + last.get(sender) + " but not " + rest.peek());
+                            wrong(
+                                    "PR62",
+                                    group,
+                                    export + " has " + sender + " at step " + saved
+                                            + ", and the group has had its step " + last.get(sender) + " but not "
+                                            + rest.peek());
                         }
                     });
                 }
@@ -553,7 +722,11 @@ public final class Judge {
                     Sent one = expected.getOrDefault(f[2], new ArrayDeque<>()).poll();
                     if (one == null && !finished) {
                         return;
-                    } else if (one == null || one.n != parseLong(f[3]) || one.hash != cause || one.time != parseLong(f[9]) || one.time <= watermark) {
+                    } else if (one == null
+                            || one.n != parseLong(f[3])
+                            || one.hash != cause
+                            || one.time != parseLong(f[9])
+                            || one.time <= watermark) {
                         wrong("PR33", group, "step " + step.text + " comes where the sender's next is " + one);
                         return;
                     }
@@ -563,7 +736,10 @@ public final class Judge {
                 } else {
                     Long sum = batch.remove(cause);
                     if (sum == null || !sum.equals(open.remove(cause))) {
-                        wrong("PR34", group, "step " + step.text + " closes a window twice, or before it has all its records");
+                        wrong(
+                                "PR34",
+                                group,
+                                "step " + step.text + " closes a window twice, or before it has all its records");
                         return;
                     }
                     read = sum;
@@ -571,13 +747,24 @@ public final class Judge {
                 }
                 hash = Rules.merged(hash, cause, read, parseLong(f[6]), f[7]);
                 if (read != parseLong(f[5]) || hash != parseLong(f[8])) {
-                    wrong("PR28 PR34", group, "step " + step.text + " read other state than its earlier steps had left");
+                    wrong(
+                            "PR28 PR34",
+                            group,
+                            "step " + step.text + " read other state than its earlier steps had left");
                     return;
                 }
                 values.add(step.n() + "," + hash);
             }
             if (finished && expected.values().stream().anyMatch(rest -> !rest.isEmpty())) {
-                wrong("PR33 PR1", group, "it never got " + expected.values().stream().filter(rest -> !rest.isEmpty()).findFirst().orElseThrow().peek());
+                wrong(
+                        "PR33 PR1",
+                        group,
+                        "it never got "
+                                + expected.values().stream()
+                                        .filter(rest -> !rest.isEmpty())
+                                        .findFirst()
+                                        .orElseThrow()
+                                        .peek());
             } else if (finished && !open.isEmpty()) {
                 wrong("PR34", group, "windows never closed: " + open.keySet());
             }
@@ -593,7 +780,11 @@ public final class Judge {
 
         /** No read and no savepoint has less than had been shown before it was asked for. */
         private void neverLess(String key) {
-            TreeMap<Long, Long> most = new TreeMap<>(Map.of(0L, start == null || !start.containsKey(key) ? 0L : start.get(key).n()));
+            TreeMap<Long, Long> most = new TreeMap<>(Map.of(
+                    0L,
+                    start == null || !start.containsKey(key)
+                            ? 0L
+                            : start.get(key).n()));
             List<long[]> sightings = shown.getOrDefault(key, new ArrayList<>());
             sightings.sort(Comparator.comparingLong(it -> it[0]));
             for (long[] sighting : sightings) {
@@ -604,21 +795,36 @@ public final class Judge {
             for (Map.Entry<Read, Integer> read : fresh.getOrDefault(key, List.of())) {
                 Map.Entry<Long, Long> before = most.lowerEntry(read.getKey().start);
                 if (read.getValue() < before.getValue()) {
-                    wrong("PR24 PR17" + (read.getValue() == 0 ? " PR27" : ""), key, describe(read.getKey()) + ", but step " + before.getValue() + " was shown at " + Tape.clock(before.getKey()));
+                    wrong(
+                            "PR24 PR17" + (read.getValue() == 0 ? " PR27" : ""),
+                            key,
+                            describe(read.getKey()) + ", but step " + before.getValue() + " was shown at "
+                                    + Tape.clock(before.getKey()));
                 }
             }
-            savesOf(key).forEach((n, names) -> names.forEach(export -> {
-                long before = most.lowerEntry(asked.get(export.split("/")[0])).getValue();
-                if (n < before) {
-                    wrong("PR62", key, export + " has step " + n + ", but step " + before + " had been shown before it was asked for");
-                }
-            }));
+            savesOf(key)
+                    .forEach((n, names) -> names.forEach(export -> {
+                        long before =
+                                most.lowerEntry(asked.get(export.split("/")[0])).getValue();
+                        if (n < before) {
+                            wrong(
+                                    "PR62",
+                                    key,
+                                    export + " has step " + n + ", but step " + before
+                                            + " had been shown before it was asked for");
+                        }
+                    }));
         }
     }
 
     private long lowestOffset(String export, int partition) {
-        return notes("exported").stream().filter(note -> note[2].startsWith(export + " ")).flatMap(note -> Stream.of(note[2].split(" ")[1].split(",")))
-                .filter(range -> range.startsWith(partition + ":")).mapToLong(range -> parseLong(range.split(":")[1])).min().orElse(Long.MAX_VALUE);
+        return notes("exported").stream()
+                .filter(note -> note[2].startsWith(export + " "))
+                .flatMap(note -> Stream.of(note[2].split(" ")[1].split(",")))
+                .filter(range -> range.startsWith(partition + ":"))
+                .mapToLong(range -> parseLong(range.split(":")[1]))
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static int numberOf(String value) {
@@ -626,12 +832,15 @@ public final class Judge {
     }
 
     private static int eventsBefore(List<Due> events, long offset) {
-        int found = Collections.binarySearch(events, new Due(null, 0, offset, 0), Comparator.comparingLong(Due::offset));
+        int found =
+                Collections.binarySearch(events, new Due(null, 0, offset, 0), Comparator.comparingLong(Due::offset));
         return found >= 0 ? found : -found - 1;
     }
 
     private static String describe(Read read) {
-        return "a " + (read.stale ? "stale " : "") + "read of " + read.kind + " from " + read.node + " at " + Tape.clock(read.start) + "-" + Tape.clock(read.end) + " (" + read.shown + " at offset " + read.offset + ")";
+        return "a " + (read.stale ? "stale " : "") + "read of " + read.kind + " from " + read.node + " at "
+                + Tape.clock(read.start) + "-" + Tape.clock(read.end) + " (" + read.shown + " at offset " + read.offset
+                + ")";
     }
 
     /** Statuses against each other, against the orders that were answered, and against when events were really processed. */
@@ -641,9 +850,19 @@ public final class Judge {
         each("orders", f -> {
             if (f[0].equals(job) && f[4].matches("rescale|repartition") && !f[5].contains("dry_run")) {
                 if (f[6].equals("200") || f[6].equals("503") || f[6].equals("0")) {
-                    int workers = f[4].equals("rescale") ? Integer.parseInt(f[5].replaceAll("\\D", "")) : f[5].contains("drain") ? -1 : 0;
-                    orders.add(new Order(parseLong(f[2]), parseLong(f[3]), f[6].equals("200"), workers, f[6].equals("200") ? parseLong(f[7].replaceAll(".*\"plan\" ?: ?(\\d+).*", "$1")) : 0));
-                    count(f[6].equals("200") ? "rescales and repartitions answered with 200" : "orders with no sure answer");
+                    int workers = f[4].equals("rescale")
+                            ? Integer.parseInt(f[5].replaceAll("\\D", ""))
+                            : f[5].contains("drain") ? -1 : 0;
+                    orders.add(new Order(
+                            parseLong(f[2]),
+                            parseLong(f[3]),
+                            f[6].equals("200"),
+                            workers,
+                            f[6].equals("200") ? parseLong(f[7].replaceAll(".*\"plan\" ?: ?(\\d+).*", "$1")) : 0));
+                    count(
+                            f[6].equals("200")
+                                    ? "rescales and repartitions answered with 200"
+                                    : "orders with no sure answer");
                 } else if (!f[6].equals("409")) {
                     fail("PR59", "the order " + f[5] + " was answered with " + f[6] + " " + f[7]);
                 }
@@ -652,7 +871,10 @@ public final class Judge {
         long plan = 0;
         for (Order order : orders) {
             if (order.sure && order.plan < plan) {
-                fail("PR52 PR19", job + ": the order at " + Tape.clock(order.start) + " got plan " + order.plan + " after plan " + plan);
+                fail(
+                        "PR52 PR19",
+                        job + ": the order at " + Tape.clock(order.start) + " got plan " + order.plan + " after plan "
+                                + plan);
             }
             plan = Math.max(plan, order.plan);
         }
@@ -666,17 +888,32 @@ public final class Judge {
             count("statuses");
             long start = parseLong(f[2]), end = parseLong(f[3]);
             String which = job + ": the status from " + f[1] + " at " + Tape.clock(start);
-            List<Order> done = orders.stream().filter(order -> order.sure && order.end < start).toList();
+            List<Order> done = orders.stream()
+                    .filter(order -> order.sure && order.end < start)
+                    .toList();
             if (!done.isEmpty() && parseLong(f[6]) < done.getLast().plan) {
-                fail("PR52", which + " has plan " + f[6] + ", after plan " + done.getLast().plan + " was answered at " + Tape.clock(done.getLast().end));
+                fail(
+                        "PR52",
+                        which + " has plan " + f[6] + ", after plan " + done.getLast().plan + " was answered at "
+                                + Tape.clock(done.getLast().end));
             }
-            Order size = done.stream().filter(order -> order.workers > 0).reduce((a, b) -> b).orElse(null);
+            Order size = done.stream()
+                    .filter(order -> order.workers > 0)
+                    .reduce((a, b) -> b)
+                    .orElse(null);
             if (size != null) {
-                // An order with no sure answer may take effect much later. A drain with no spare shrinks the job by one.
-                List<Order> open = orders.stream().filter(order -> order.start < end && (order.start >= size.start || !order.sure && order.start > size.start - 60_000_000)).toList();
+                // An order with no sure answer may take effect much later. A drain with no spare shrinks the job by
+                // one.
+                List<Order> open = orders.stream()
+                        .filter(order -> order.start < end
+                                && (order.start >= size.start || !order.sure && order.start > size.start - 60_000_000))
+                        .toList();
                 long drains = open.stream().filter(order -> order.workers < 0).count(), wanted = parseLong(f[5]);
                 if (open.stream().noneMatch(order -> order.workers >= wanted && order.workers - drains <= wanted)) {
-                    fail("PR52 PR53", which + " wants " + wanted + " workers, after " + size.workers + " were ordered at " + Tape.clock(size.start));
+                    fail(
+                            "PR52 PR53",
+                            which + " wants " + wanted + " workers, after " + size.workers + " were ordered at "
+                                    + Tape.clock(size.start));
                 }
             }
             Map<String, TreeMap<Long, Long>> slices = new HashMap<>();
@@ -684,25 +921,43 @@ public final class Judge {
                 String[] r = range.split(":");
                 String tenure = String.join(":", List.of(r).subList(1, 6));
                 if (!tenures.computeIfAbsent(r[0], it -> tenure).equals(tenure)) {
-                    fail("PR6", which + " gives epoch " + r[0] + " to " + tenure + ", and another gave it to " + tenures.get(r[0]));
+                    fail(
+                            "PR6",
+                            which + " gives epoch " + r[0] + " to " + tenure + ", and another gave it to "
+                                    + tenures.get(r[0]));
                 }
                 if (slices.computeIfAbsent(r[3], it -> new TreeMap<>()).put(parseLong(r[4]), parseLong(r[5])) != null) {
                     fail("PR6 PR54", which + " has two ranges that begin at " + r[3] + ":" + r[4]);
                 }
-                if (r[6].equals("landing") && parseLong(r[7]) > firstOffsets.computeIfAbsent(r[0], it -> parseLong(r[7])) && early.add(r[0])) {
+                if (r[6].equals("landing")
+                        && parseLong(r[7]) > firstOffsets.computeIfAbsent(r[0], it -> parseLong(r[7]))
+                        && early.add(r[0])) {
                     count("epochs seen committing before their state had landed");
                 }
             }
             slices.forEach((partition, bounds) -> bounds.forEach((from, until) -> {
                 Long next = bounds.higherKey(from);
                 if (next != null && (next < until || next > until && f[4].equals("true"))) {
-                    fail("PR6 PR54", which + " has ranges that overlap or leave a gap in partition " + partition + ": " + bounds);
+                    fail(
+                            "PR6 PR54",
+                            which + " has ranges that overlap or leave a gap in partition " + partition + ": "
+                                    + bounds);
                 }
             }));
             if (job.equals("main") && f[4].equals("true")) {
                 // Partition 0 may wait behind an open transaction, which is no stall.
-                waited.stream().filter(it -> it[0] != 0 && it[1] + 30_000_000 < start && end < it[2] && worked.get((int) it[0]).subSet(start - 30_000_000, end).isEmpty()).findFirst()
-                        .ifPresent(it -> fail("PR56", which + " is healthy, but partition " + it[0] + " stood still for 30 s, with event " + it[3] + " waiting"));
+                waited.stream()
+                        .filter(it -> it[0] != 0
+                                && it[1] + 30_000_000 < start
+                                && end < it[2]
+                                && worked.get((int) it[0])
+                                        .subSet(start - 30_000_000, end)
+                                        .isEmpty())
+                        .findFirst()
+                        .ifPresent(it -> fail(
+                                "PR56",
+                                which + " is healthy, but partition " + it[0] + " stood still for 30 s, with event "
+                                        + it[3] + " waiting"));
             }
         });
         if (job.equals("main")) {
@@ -712,7 +967,10 @@ public final class Judge {
             for (String[] note : notes("no-controller")) {
                 long from = parseLong(note[2]), until = parseLong(note[0]);
                 // The load leaves one partition quiet at a time.
-                if (worked.stream().filter(times -> times.subSet(from, until).isEmpty()).count() > 1) {
+                if (worked.stream()
+                                .filter(times -> times.subSet(from, until).isEmpty())
+                                .count()
+                        > 1) {
                     fail("PR43", "partitions stood still with no controller from " + Tape.clock(from));
                 }
             }
@@ -723,11 +981,22 @@ public final class Judge {
     private void latency() {
         List<String[]> phases = notes("phase");
         for (int i = 0; i + 1 < phases.size() && phases.get(i)[2].matches("steady|rescale"); i++) {
-            long from = parseLong(phases.get(i)[0]), until = parseLong(phases.get(i + 1)[0]), window = i == 0 ? until : 1_000_000;
+            long from = parseLong(phases.get(i)[0]),
+                    until = parseLong(phases.get(i + 1)[0]),
+                    window = i == 0 ? until : 1_000_000;
             Map<Long, List<Long>> seconds = new HashMap<>();
-            latencies.stream().filter(it -> it[0] >= from && it[0] < until).forEach(it -> seconds.computeIfAbsent((it[0] - from) / window, k -> new ArrayList<>()).add(it[1]));
-            long worst = seconds.values().stream().mapToLong(all -> all.stream().sorted().toList().get(all.size() * 99 / 100)).max().orElse(0);
-            remarks.add("PR8, not judged: p99 " + List.of("when steady", "in the worst second of the grow", "in the worst second of the shrink").get(i) + " was " + worst / 1000 + " ms.");
+            latencies.stream()
+                    .filter(it -> it[0] >= from && it[0] < until)
+                    .forEach(it -> seconds.computeIfAbsent((it[0] - from) / window, k -> new ArrayList<>())
+                            .add(it[1]));
+            long worst = seconds.values().stream()
+                    .mapToLong(all -> all.stream().sorted().toList().get(all.size() * 99 / 100))
+                    .max()
+                    .orElse(0);
+            remarks.add("PR8, not judged: p99 "
+                    + List.of("when steady", "in the worst second of the grow", "in the worst second of the shrink")
+                            .get(i)
+                    + " was " + worst / 1000 + " ms.");
         }
     }
 }

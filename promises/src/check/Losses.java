@@ -13,7 +13,13 @@ import org.apache.kafka.common.TopicPartition;
 
 /** Traps in which something is lost or full while ranges move, and the documents say that the job keeps its state and repeats nothing. */
 final class Losses {
-    static final List<String> NAMES = List.of("full-disks", "lost-files", "lost-control-log", "lost-journal", "stale-brokers", "journal-lost-in-a-savepoint");
+    static final List<String> NAMES = List.of(
+            "full-disks",
+            "lost-files",
+            "lost-control-log",
+            "lost-journal",
+            "stale-brokers",
+            "journal-lost-in-a-savepoint");
     private static final String CONTROL = "tidewater.main.control", JOURNAL = "tidewater.main.journal";
 
     private final Run run;
@@ -38,13 +44,14 @@ final class Losses {
         clients.rate = Run.RATE / 2;
         note("phase", trap);
         return switch (trap) {
-            case "full-disks" -> fullDisks();
-            case "lost-files" -> lostFiles();
-            case "lost-control-log" -> lostControlLog();
-            case "lost-journal" -> lostJournal();
-            case "journal-lost-in-a-savepoint" -> journalLostInASavepoint();
-            default -> staleBrokers();
-        } && run.calm("after the trap");
+                    case "full-disks" -> fullDisks();
+                    case "lost-files" -> lostFiles();
+                    case "lost-control-log" -> lostControlLog();
+                    case "lost-journal" -> lostJournal();
+                    case "journal-lost-in-a-savepoint" -> journalLostInASavepoint();
+                    default -> staleBrokers();
+                }
+                && run.calm("after the trap");
     }
 
     /** Disks fill up and empty again in a storm: those of workers, and the store's. */
@@ -59,13 +66,20 @@ final class Losses {
         }));
         while (now() < end) {
             Node[] owners = faults.move();
-            List<Path> disks = faults.any(List.of(List.of(owners[0].dir.getParent()), List.of(owners[1].dir.getParent()), List.of(cluster.work.resolve("store")),
+            List<Path> disks = faults.any(List.of(
+                    List.of(owners[0].dir.getParent()),
+                    List.of(owners[1].dir.getParent()),
+                    List.of(cluster.work.resolve("store")),
                     cluster.workers.stream().map(node -> node.dir.getParent()).toList()));
             int left = faults.any(List.of(0, 0, 100_000, 2_000_000));
-            note("fault", "fill " + disks.stream().map(Path::getFileName).toList() + ", leaving " + left + " bytes (trap)");
+            note(
+                    "fault",
+                    "fill " + disks.stream().map(Path::getFileName).toList() + ", leaving " + left + " bytes (trap)");
             // What the job deletes makes room, which is taken from it again.
             for (int turn = random.nextInt(6, 20); turn > 0; turn--, sleep(400)) {
-                disks.forEach(disk -> Cluster.sh("cd %s; mount -o remount,size=$(($(df -B1 --output=used . | tail -1) + 4096 + %d)) . 2>/dev/null; true", disk, left));
+                disks.forEach(disk -> Cluster.sh(
+                        "cd %s; mount -o remount,size=$(($(df -B1 --output=used . | tail -1) + 4096 + %d)) . 2>/dev/null; true",
+                        disk, left));
             }
             disks.forEach(disk -> Cluster.sh("mount -o remount,size=2g %s", disk));
             note("healed", "fill");
@@ -77,7 +91,8 @@ final class Losses {
 
     /** The store loses files, then all of them, and then goes back to a backup. No worker loses its disk until the job is at rest again. */
     private boolean lostFiles() throws IOException {
-        Path store = cluster.work.resolve(cluster.s3 == null ? "store/bucket" : "store/bucket/jobs"), backup = cluster.work.resolve("disks/store.old");
+        Path store = cluster.work.resolve(cluster.s3 == null ? "store/bucket" : "store/bucket/jobs"),
+                backup = cluster.work.resolve("disks/store.old");
         for (String loss : List.of("some", "some", "backup", "all")) {
             Cluster.sh("rm -rf %2$s; cp -a %1$s %2$s 2>/dev/null; true", store, backup);
             sleep(loss.equals("backup") ? 12_000 : 0);
@@ -86,7 +101,8 @@ final class Losses {
             if (loss.equals("some")) {
                 try (Stream<Path> files = Files.list(store)) {
                     files.filter(file -> file.toString().endsWith(".run") && random.nextInt(3) == 0)
-                            .forEach(file -> Cluster.sh(random.nextBoolean() ? "rm -f %s" : "truncate -c -s -1 %s", file));
+                            .forEach(file ->
+                                    Cluster.sh(random.nextBoolean() ? "rm -f %s" : "truncate -c -s -1 %s", file));
                 }
             } else {
                 Cluster.sh("rm -f %s/* 2>/dev/null; true", store);
@@ -94,7 +110,10 @@ final class Losses {
                     Cluster.sh("cp -a %s/. %s", backup, store);
                 }
             }
-            faults.blow(random.nextBoolean() ? owners[0] : faults.leader(), faults.any(List.of("kill", "pause-long")), "trap");
+            faults.blow(
+                    random.nextBoolean() ? owners[0] : faults.leader(),
+                    faults.any(List.of("kill", "pause-long")),
+                    "trap");
             sleep(6000);
             if (!loss.equals("some")) {
                 remedy("accept-store");
@@ -114,8 +133,14 @@ final class Losses {
             Node[] owners = faults.move();
             sleep(500);
             note("fault", "purge the control log (trap)");
-            clients.admin.deleteRecords(Map.of(new TopicPartition(CONTROL, 0), RecordsToDelete.beforeOffset(-1))).all().get();
-            faults.blow(turn % 2 == 0 ? owners[turn / 2] : leader, turn == 1 ? "kill" : turn == 3 ? "pause-long" : "kill-empty", "trap");
+            clients.admin
+                    .deleteRecords(Map.of(new TopicPartition(CONTROL, 0), RecordsToDelete.beforeOffset(-1)))
+                    .all()
+                    .get();
+            faults.blow(
+                    turn % 2 == 0 ? owners[turn / 2] : leader,
+                    turn == 1 ? "kill" : turn == 3 ? "pause-long" : "kill-empty",
+                    "trap");
             if (!run.calm("after the purge")) {
                 return false;
             }
@@ -133,7 +158,11 @@ final class Losses {
             cluster.nodes().forEach(Node::kill);
             cluster.workers.forEach(Node::emptyDisk);
             try (Stream<Path> files = Files.walk(cluster.work.resolve("store"))) {
-                cluster.recover = files.map(file -> file.getFileName().toString()).filter(name -> name.matches("main-.*\\.marker\\..*")).findFirst().orElseThrow().split("\\.")[0];
+                cluster.recover = files.map(file -> file.getFileName().toString())
+                        .filter(name -> name.matches("main-.*\\.marker\\..*"))
+                        .findFirst()
+                        .orElseThrow()
+                        .split("\\.")[0];
             }
             cluster.nodes().forEach(Node::start);
             if (!run.calm("after the recovery")) {
@@ -183,11 +212,18 @@ final class Losses {
         cluster.controllers.forEach(Node::start);
         remedy("replace-journal");
         sleep(45_000);
-        Clients.Answer savepoint = clients.call(cluster.controllers.getFirst(), "GET", "/v1/savepoints/" + id, null, 10);
-        note(id.isEmpty() ? "trap-missed" : "phase", "45 s after the remedy: " + savepoint.body() + " " + clients.status.path("health"));
+        Clients.Answer savepoint =
+                clients.call(cluster.controllers.getFirst(), "GET", "/v1/savepoints/" + id, null, 10);
+        note(
+                id.isEmpty() ? "trap-missed" : "phase",
+                "45 s after the remedy: " + savepoint.body() + " " + clients.status.path("health"));
         if (savepoint.json().path("status").asText().equals("copying")) {
             note("savepoint-stuck", id);
-            note("savepoint-deleted", id + " " + clients.call(cluster.controllers.getFirst(), "DELETE", "/v1/savepoints/" + id, null, 20).code());
+            note(
+                    "savepoint-deleted",
+                    id + " "
+                            + clients.call(cluster.controllers.getFirst(), "DELETE", "/v1/savepoints/" + id, null, 20)
+                                    .code());
         }
         return true;
     }
@@ -216,7 +252,9 @@ final class Losses {
             note("healed", "kill " + order.getLast());
             order.getLast().start();
             if (!faults.awaitKafka(120)) {
-                note("kafka-stuck", "all brokers have been back for 120 s, and partitions still lack leaders or replicas");
+                note(
+                        "kafka-stuck",
+                        "all brokers have been back for 120 s, and partitions still lack leaders or replicas");
                 return false;
             }
         }
@@ -224,7 +262,9 @@ final class Losses {
     }
 
     private void remedy(String name) {
-        for (int attempt = 0; attempt < 30 && clients.order(name, "{\"confirm\":true}").code() != 200; attempt++) {
+        for (int attempt = 0;
+                attempt < 30 && clients.order(name, "{\"confirm\":true}").code() != 200;
+                attempt++) {
             sleep(1000);
         }
     }

@@ -29,17 +29,29 @@ public final class Run {
         this.seed = seed;
         random = new Random(job.Rules.mix(seed, 3));
         boolean useS3 = seed % 3 != 0 || trap.equals("journal-lost-in-a-savepoint") || trap.contains("store-outage");
-        cluster = new Cluster(work, useS3, trap.startsWith("trials") ? Code.ALMANAC : trap.startsWith("changes") ? Code.UTILITY : Code.LEDGER, trap.equals("full-disks"));
-        cluster.settings.addAll(List.of("cache-bytes=" + (seed % 2 == 0 ? "4MiB" : "12MiB"), "transfer-bytes-per-second=" + (seed % 2 == 0 ? "8MiB" : "4MiB")));
+        cluster = new Cluster(
+                work,
+                useS3,
+                trap.startsWith("trials") ? Code.ALMANAC : trap.startsWith("changes") ? Code.UTILITY : Code.LEDGER,
+                trap.equals("full-disks"));
+        cluster.settings.addAll(List.of(
+                "cache-bytes=" + (seed % 2 == 0 ? "4MiB" : "12MiB"),
+                "transfer-bytes-per-second=" + (seed % 2 == 0 ? "8MiB" : "4MiB")));
         if (seed % 4 != 1) {
-            cluster.settings.addAll(List.of("snapshot-journal-bytes=" + (seed % 4 == 0 ? "1MiB" : "4MiB"), "snapshot-age=6s", "collection-interval=2s"));
+            cluster.settings.addAll(List.of(
+                    "snapshot-journal-bytes=" + (seed % 4 == 0 ? "1MiB" : "4MiB"),
+                    "snapshot-age=6s",
+                    "collection-interval=2s"));
         }
         Strains.prepare(cluster, trap);
         if (trap.startsWith("trials=level")) {
             cluster.controllerOptions.addAll(List.of("--feature-level", "0"));
         }
         cluster.brokerSettings.addAll(Traps.brokerSettings(trap));
-        note("setup", "seed " + seed + ", " + (cluster.s3 == null ? "a directory" : "S3") + ", " + cluster.settings + " " + cluster.brokerSettings + " " + trap);
+        note(
+                "setup",
+                "seed " + seed + ", " + (cluster.s3 == null ? "a directory" : "S3") + ", " + cluster.settings + " "
+                        + cluster.brokerSettings + " " + trap);
         List<Node> order = new ArrayList<>(cluster.all);
         Collections.shuffle(order, random);
         if (cluster.code == Code.UTILITY) {
@@ -117,13 +129,17 @@ public final class Run {
     }
 
     void startJob() {
-        for (long end = now() + 240_000_000; clients.status.path("spares").size() < 3 || !faults.awaitKafka(0); sleep(300)) {
+        for (long end = now() + 240_000_000;
+                clients.status.path("spares").size() < 3 || !faults.awaitKafka(0);
+                sleep(300)) {
             if (now() > end) {
                 throw new IllegalStateException("job " + cluster.job + " did not start: " + clients.status);
             }
         }
         faults.spreadLeaders();
-        for (int attempt = 0; attempt < 50 && clients.order("rescale", "{\"workers\":3}").code() != 200; attempt++) {
+        for (int attempt = 0;
+                attempt < 50 && clients.order("rescale", "{\"workers\":3}").code() != 200;
+                attempt++) {
             sleep(300);
         }
         if (cluster.code == Code.LEDGER) {
@@ -154,14 +170,22 @@ public final class Run {
 
     List<Thread> storm(int seconds) {
         long end = now() + seconds * 1_000_000L;
-        return IntStream.range(0, 2).mapToObj(i -> new Faults(clients, random.nextLong())).map(dealer -> spawn("dealer", () -> dealer.dealUntil(end))).toList();
+        return IntStream.range(0, 2)
+                .mapToObj(i -> new Faults(clients, random.nextLong()))
+                .map(dealer -> spawn("dealer", () -> dealer.dealUntil(end)))
+                .toList();
     }
 
     /** Waits until no result has come for so long, and the consumer has had them all. */
     void awaitSilence(List<TopicPartition> outputs, int seconds) {
         long start = now();
-        await(180, () -> now() - Math.max(start, clients.lastResult.get()) > seconds * 1_000_000L
-                && clients.ends(outputs).entrySet().stream().allMatch(it -> clients.positions.getOrDefault(it.getKey().toString(), 0L) >= it.getValue()));
+        await(
+                180,
+                () -> now() - Math.max(start, clients.lastResult.get()) > seconds * 1_000_000L
+                        && clients.ends(outputs).entrySet().stream()
+                                .allMatch(it -> clients.positions.getOrDefault(
+                                                it.getKey().toString(), 0L)
+                                        >= it.getValue()));
     }
 
     private void storms(int seconds) {
@@ -213,7 +237,11 @@ public final class Run {
     }
 
     void delete(String id) {
-        note("savepoint-deleted", id + " " + clients.call(clients.anyNode(), "DELETE", "/v1/savepoints/" + id, null, 20).code());
+        note(
+                "savepoint-deleted",
+                id + " "
+                        + clients.call(clients.anyNode(), "DELETE", "/v1/savepoints/" + id, null, 20)
+                                .code());
         clients.savepoints.remove(id);
     }
 
@@ -279,16 +307,21 @@ public final class Run {
     private static String unrest(JsonNode status, long[] ends) {
         if (!status.at("/health/healthy").asBoolean()) {
             return "unhealthy: " + status.at("/health/reasons");
-        } else if (!status.at("/plan/finished").asBoolean() || !status.path("running").asBoolean()) {
+        } else if (!status.at("/plan/finished").asBoolean()
+                || !status.path("running").asBoolean()) {
             return "the plan has not finished: " + status.path("plan");
-        } else if (status.path("workers").size() != status.path("wanted_workers").asInt()) {
+        } else if (status.path("workers").size()
+                != status.path("wanted_workers").asInt()) {
             return status.path("workers").size() + " workers where " + status.path("wanted_workers") + " are wanted";
         }
         for (JsonNode worker : status.path("workers")) {
             for (JsonNode range : worker.path("ranges")) {
                 boolean first = range.path("stage").asText().matches("accounts|ticks");
-                if (!range.path("phase").asText().equals("settled") || range.path("lag").asLong() > 3000
-                        || first && range.path("offset").asLong() < ends[range.path("topic_partition").asInt()]) {
+                if (!range.path("phase").asText().equals("settled")
+                        || range.path("lag").asLong() > 3000
+                        || first
+                                && range.path("offset").asLong()
+                                        < ends[range.path("topic_partition").asInt()]) {
                     return "a range is moving or behind: " + range;
                 }
             }
@@ -327,7 +360,10 @@ public final class Run {
             for (long start = now(), end = start + 60_000_000; now() < end; sleep(500)) {
                 Map<TopicPartition, Long> ends = clients.ends(Clients.outputsOf(cluster.job));
                 if (now() - Math.max(start, clients.lastResult.get()) > 6_000_000
-                        && ends.entrySet().stream().allMatch(it -> clients.positions.getOrDefault(it.getKey().toString(), 0L) >= it.getValue())) {
+                        && ends.entrySet().stream()
+                                .allMatch(it -> clients.positions.getOrDefault(
+                                                it.getKey().toString(), 0L)
+                                        >= it.getValue())) {
                     break;
                 }
             }
@@ -337,7 +373,9 @@ public final class Run {
                 int first = lane;
                 readers.add(spawn("last reads", () -> {
                     for (int key = first; key < Clients.KEYS; key += 40) {
-                        for (int attempt = 0; attempt < 3 && clients.read(clients.anyNode(), "view", "k" + key, false) != 200; attempt++) {
+                        for (int attempt = 0;
+                                attempt < 3 && clients.read(clients.anyNode(), "view", "k" + key, false) != 200;
+                                attempt++) {
                             sleep(100);
                         }
                     }
@@ -350,9 +388,10 @@ public final class Run {
 
     /** Returns the id of a savepoint that is made from this one's export. */
     private String exportAndImport(String id) {
-        Cluster.sh("set -e; export AWS_ACCESS_KEY_ID=k AWS_SECRET_ACCESS_KEY=k; cd %s; job=(--jar ledger.jar --param outputs=heir. --store '%s');"
-                + " %3$s savepoint export %4$s \"${job[@]}\" >disks/export.jsonl;"
-                + " %3$s savepoint import disks/export.jsonl \"${job[@]}\" --id imported --partitions %5$d --start exported --bootstrap %6$s",
+        Cluster.sh(
+                "set -e; export AWS_ACCESS_KEY_ID=k AWS_SECRET_ACCESS_KEY=k; cd %s; job=(--jar ledger.jar --param outputs=heir. --store '%s');"
+                        + " %3$s savepoint export %4$s \"${job[@]}\" >disks/export.jsonl;"
+                        + " %3$s savepoint import disks/export.jsonl \"${job[@]}\" --id imported --partitions %5$d --start exported --bootstrap %6$s",
                 cluster.work, cluster.store(), cluster.launcher, id, Clients.PARTITIONS, Cluster.BOOTSTRAP);
         return "imported";
     }
@@ -366,11 +405,20 @@ public final class Run {
         note("restore", id);
         cluster.nodes().forEach(Node::kill);
         cluster.workers.forEach(Node::emptyDisk);
-        clients.admin.deleteTopics(List.of("tidewater.main.journal", "tidewater.main.control", "tidewater.main.to.relay")).all().get();
+        clients.admin
+                .deleteTopics(List.of("tidewater.main.journal", "tidewater.main.control", "tidewater.main.to.relay"))
+                .all()
+                .get();
         cluster.savepoint = System.getenv("IMPORT") == null ? id : exportAndImport(id);
         if (System.getenv("HEIR_PARTITIONS") != null) {
             cluster.partitions = Integer.parseInt(System.getenv("HEIR_PARTITIONS"));
-            clients.admin.createTopics(Clients.OUTPUTS.stream().map(name -> new NewTopic("heir." + name, Clients.PARTITIONS, (short) 3).configs(Map.of("min.insync.replicas", "2"))).toList()).all().get();
+            clients.admin
+                    .createTopics(Clients.OUTPUTS.stream()
+                            .map(name -> new NewTopic("heir." + name, Clients.PARTITIONS, (short) 3)
+                                    .configs(Map.of("min.insync.replicas", "2")))
+                            .toList())
+                    .all()
+                    .get();
         }
         cluster.job = "heir";
         sleep(1000);
@@ -378,7 +426,10 @@ public final class Run {
         cluster.nodes().forEach(Node::start);
         startJob();
         long end = now() + 20_000_000;
-        List.of(spawn("dealer", () -> new Faults(clients, seed * 10 + 3).dealUntil(end)), spawn("dealer", () -> new Faults(clients, seed * 10 + 4).dealUntil(end))).forEach(Run::join);
+        List.of(
+                        spawn("dealer", () -> new Faults(clients, seed * 10 + 3).dealUntil(end)),
+                        spawn("dealer", () -> new Faults(clients, seed * 10 + 4).dealUntil(end)))
+                .forEach(Run::join);
         finishJob(true);
     }
 }

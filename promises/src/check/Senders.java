@@ -17,12 +17,23 @@ import org.apache.kafka.common.TopicPartition;
 /** The clients of the almanac job. Event time is the time of day. */
 final class Senders {
     static final List<String> INPUTS = List.of("ticks", "orders", "payments", "prices");
-    static final List<String> OUTPUTS = List.of("tallies", "sliding", "peaks", "sessions", "priced", "paid", "late-ticks", "late-orders", "late-payments", "late-prices");
+    static final List<String> OUTPUTS = List.of(
+            "tallies",
+            "sliding",
+            "peaks",
+            "sessions",
+            "priced",
+            "paid",
+            "late-ticks",
+            "late-orders",
+            "late-payments",
+            "late-prices");
 
     private final Clients clients;
     private final Random random;
     /** One for each input, as if they came from different systems. */
     private final Map<String, KafkaProducer<String, String>> producers = new HashMap<>();
+
     final AtomicLong lastUpgradedStep = new AtomicLong();
     volatile boolean sending = true;
     /** Whether every tenth order is followed at once by four for the same item, so that one commit has them all. */
@@ -52,16 +63,19 @@ final class Senders {
     private void send(KafkaProducer<String, String> producer, String topic, String key, Entry entry, String padding) {
         long start = now();
         clients.unanswered.incrementAndGet();
-        producer.send(new ProducerRecord<>(topic, Clients.partitionOf(key), key, entry.text() + padding), (ack, failure) -> {
-            if (failure == null) {
-                write("entries", topic, ack.partition(), ack.offset(), start, now(), key, entry.text());
-            } else if (stampsMayBeRefused && String.valueOf(failure.getMessage()).matches("Timestamp \\d+ of message with offset \\d+ is out of range.*")) {
-                write("refused-entries", topic, start, now(), key, entry.text());
-            } else {
-                note("harness-error", "Kafka did not take " + entry + ": " + failure);
-            }
-            clients.unanswered.decrementAndGet();
-        });
+        producer.send(
+                new ProducerRecord<>(topic, Clients.partitionOf(key), key, entry.text() + padding), (ack, failure) -> {
+                    if (failure == null) {
+                        write("entries", topic, ack.partition(), ack.offset(), start, now(), key, entry.text());
+                    } else if (stampsMayBeRefused
+                            && String.valueOf(failure.getMessage())
+                                    .matches("Timestamp \\d+ of message with offset \\d+ is out of range.*")) {
+                        write("refused-entries", topic, start, now(), key, entry.text());
+                    } else {
+                        note("harness-error", "Kafka did not take " + entry + ": " + failure);
+                    }
+                    clients.unanswered.decrementAndGet();
+                });
     }
 
     /** About 200 ticks, 50 orders, 25 payments and 2 prices a second. Half the partitions are quiet for 12 s in 30, and then all are for 6 s. */
@@ -69,7 +83,10 @@ final class Senders {
         for (long turn = 0; sending; turn++, sleep(20)) {
             for (int i = 0; i < 4; i++) {
                 int die = random.nextInt(20);
-                tick("t" + random.nextInt(600), die < 3 ? "write" : die < 18 ? "read" : "alarm", die < 18 ? random.nextInt(2) : random.nextInt(25_000));
+                tick(
+                        "t" + random.nextInt(600),
+                        die < 3 ? "write" : die < 18 ? "read" : "alarm",
+                        die < 18 ? random.nextInt(2) : random.nextInt(25_000));
             }
             long now = now() / 1000, second = now / 1000 % 30;
             String customer = "c" + random.nextInt(120);
@@ -80,7 +97,12 @@ final class Senders {
                     send(producers.get("orders"), "orders", customer, entry(time + i, "order", item), "");
                 }
                 if (turn % 2 == 0) {
-                    send(producers.get("payments"), "payments", customer, entry(now - random.nextInt(1000), "payment", 0), "");
+                    send(
+                            producers.get("payments"),
+                            "payments",
+                            customer,
+                            entry(now - random.nextInt(1000), "payment", 0),
+                            "");
                 }
             }
             if (turn % 25 == 0) {
@@ -92,8 +114,12 @@ final class Senders {
     /** Sends ticks to one partition that take 1.2 GB unpacked, and a few megabytes in Kafka. */
     void backlog() {
         String padding = "," + "0".repeat(60_000);
-        List<String> keys = IntStream.range(0, 1000).mapToObj(i -> "b" + i).filter(key -> Clients.partitionOf(key) == 1).toList();
-        try (var producer = Clients.producer(Map.of("compression.type", "zstd", "batch.size", 200_000, "linger.ms", 200, "buffer.memory", 16L << 20))) {
+        List<String> keys = IntStream.range(0, 1000)
+                .mapToObj(i -> "b" + i)
+                .filter(key -> Clients.partitionOf(key) == 1)
+                .toList();
+        try (var producer = Clients.producer(Map.of(
+                "compression.type", "zstd", "batch.size", 200_000, "linger.ms", 200, "buffer.memory", 16L << 20))) {
             for (int i = 0; i < 20_000; i++) {
                 send(producer, "ticks", keys.get(i % keys.size()), entry(now() / 1000, "count", 0), padding);
             }
@@ -106,7 +132,9 @@ final class Senders {
             consumer.assign(outputs());
             while (true) {
                 for (ConsumerRecord<String, String> record : consumer.poll(Duration.ofMillis(200))) {
-                    String text = record.topic().startsWith("late") ? Entry.parse(record.value()).text() : record.value();
+                    String text = record.topic().startsWith("late")
+                            ? Entry.parse(record.value()).text()
+                            : record.value();
                     write("results", now(), record.topic(), record.partition(), record.offset(), record.key(), text);
                     clients.onResult(record);
                     if (text.matches("E,\\d+,2,.*")) {
@@ -118,14 +146,18 @@ final class Senders {
     }
 
     static List<TopicPartition> outputs() {
-        return OUTPUTS.stream().flatMap(topic -> Clients.partitions(topic).stream()).toList();
+        return OUTPUTS.stream()
+                .flatMap(topic -> Clients.partitions(topic).stream())
+                .toList();
     }
 
     /** A large read is: start, node, kind, code, whether it showed just the pages that its keys have, and any error. */
     void readLarge(String kind, List<String> keys, int pages) {
         Cluster.Node node = clients.anyNode();
         long start = now();
-        String path = kind.endsWith("view") ? "/v1/keys/" + keys.getFirst() : "/v1/state?stage=ticks&name=pages&limit=10000&key=" + String.join("&key=", keys);
+        String path = kind.endsWith("view")
+                ? "/v1/keys/" + keys.getFirst()
+                : "/v1/state?stage=ticks&name=pages&limit=10000&key=" + String.join("&key=", keys);
         Clients.Answer answer = clients.call(node, "GET", path, null, 20);
         boolean right = answer.code() == 200;
         if (right && kind.endsWith("view")) {
@@ -139,9 +171,14 @@ final class Senders {
             for (JsonNode result : results) {
                 int at = 0;
                 for (JsonNode entry : result.path("entries")) {
-                    right &= entry.path("at").asInt() == at && entry.path("value").asText().equals(Entry.page(result.path("key").asText(), at++));
+                    right &= entry.path("at").asInt() == at
+                            && entry.path("value")
+                                    .asText()
+                                    .equals(Entry.page(result.path("key").asText(), at++));
                 }
-                right &= at == pages ? !result.hasNonNull("next") : at > 0 && result.path("next").asInt() == at;
+                right &= at == pages
+                        ? !result.hasNonNull("next")
+                        : at > 0 && result.path("next").asInt() == at;
             }
         }
         write("large-reads", start, node, kind, answer.code(), right, answer.code() == 200 ? "-" : answer.body());

@@ -11,7 +11,8 @@ import java.util.*;
  * not waited for, and files that savepoints share. None may change an answer, so the same judge is used. One run may name several, with commas.
  */
 final class Strains {
-    private static final List<String> NAMES = List.of("coming-home", "small-disks", "store-outage", "dead-machines", "slow-machines", "shared-files");
+    private static final List<String> NAMES =
+            List.of("coming-home", "small-disks", "store-outage", "dead-machines", "slow-machines", "shared-files");
 
     private final Run run;
     private final Cluster cluster;
@@ -117,7 +118,10 @@ final class Strains {
                 cluster.s3.kill();
             }
             sleep(15_000);
-            note("phase", "15 s into the outage, the last result was " + (now() - clients.lastResult.get()) / 1000 + " ms ago: " + clients.status.at("/health/reasons"));
+            note(
+                    "phase",
+                    "15 s into the outage, the last result was " + (now() - clients.lastResult.get()) / 1000
+                            + " ms ago: " + clients.status.at("/health/reasons"));
             Thread savepoint = spawn("savepoint", clients::takeSavepoint);
             faults.blow(faults.move()[0], signal.equals("STOP") ? "kill-empty" : "pause-long", "trap");
             sleep(8000);
@@ -137,7 +141,9 @@ final class Strains {
             Node leader = faults.leader(), worker = faults.move()[random.nextInt(2)];
             List<Node> lost = turn % 3 == 0 ? List.of(worker, leader) : List.of(worker);
             note("fault", (off ? "power off " : "hide from the other nodes ") + lost + " (trap)");
-            List<Runnable> heals = lost.stream().map(node -> cluster.cut(node, off ? cluster.all : cluster.nodes(), Cut.BOTH)).toList();
+            List<Runnable> heals = lost.stream()
+                    .map(node -> cluster.cut(node, off ? cluster.all : cluster.nodes(), Cut.BOTH))
+                    .toList();
             if (off) {
                 lost.forEach(Node::kill);
             }
@@ -171,7 +177,10 @@ final class Strains {
             sleep(random.nextInt(6000));
             clients.order("repartition", "{\"action\":\"drain\",\"target\":\"" + slow + "\"}");
             sleep(random.nextInt(3000));
-            faults.blow(turn == 3 ? faults.leader() : faults.move()[1], faults.any(List.of("kill", "kill-empty", "cut-store")), "trap");
+            faults.blow(
+                    turn == 3 ? faults.leader() : faults.move()[1],
+                    faults.any(List.of("kill", "kill-empty", "cut-store")),
+                    "trap");
             await(20, () -> now() > end);
             Run.join(thief);
             heal.run();

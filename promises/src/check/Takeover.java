@@ -24,11 +24,14 @@ final class Takeover {
     private String awaitSavepoint() {
         for (long start = now(); now() < start + 300_000_000; sleep(500)) {
             Clients.Answer list = clients.call(clients.anyNode(), "GET", "/v1/savepoints", null, 3);
-            List<JsonNode> savepoints = list.json().findParents("status").stream().filter(it -> !it.path("status").asText().equals("failed")).toList();
+            List<JsonNode> savepoints = list.json().findParents("status").stream()
+                    .filter(it -> !it.path("status").asText().equals("failed"))
+                    .toList();
             if (list.code() == 200 && savepoints.isEmpty() && now() > start + 10_000_000) {
                 note("savepoint-failed", list.body());
                 return null;
-            } else if (!savepoints.isEmpty() && savepoints.getFirst().path("status").asText().equals("complete")) {
+            } else if (!savepoints.isEmpty()
+                    && savepoints.getFirst().path("status").asText().equals("complete")) {
                 return savepoints.getFirst().path("id").asText();
             }
         }
@@ -40,10 +43,12 @@ final class Takeover {
         String id = null;
         for (int attempt = 0; attempt < 5 && id == null; attempt++) {
             Node victim = faults.move()[0];
-            Thread fault = attempt > 1 ? null : spawn("fault", () -> {
-                sleep(run.random.nextInt(1500));
-                faults.blow(run.random.nextBoolean() ? victim : faults.leader(), "kill", "trial");
-            });
+            Thread fault = attempt > 1
+                    ? null
+                    : spawn("fault", () -> {
+                        sleep(run.random.nextInt(1500));
+                        faults.blow(run.random.nextBoolean() ? victim : faults.leader(), "kill", "trial");
+                    });
             // A build that cannot stop takes a plain savepoint, to show that the judge sees its repeats.
             // NO_STOP lets this trial run on a build that cannot stop at a savepoint. Off by default, since the next
             // job then repeats results. Turn it on only for such a build. No gain was measured. See

@@ -14,7 +14,9 @@ final class TrialJudge {
     record Sent(String topic, int partition, long offset, long start, long acked, String key, Entry entry) {}
 
     record Result(long seen, String key, String text) {
-        long field(int i) { return parseLong(text.split(",")[i]); }
+        long field(int i) {
+            return parseLong(text.split(",")[i]);
+        }
     }
 
     private final Judge judge;
@@ -46,7 +48,15 @@ final class TrialJudge {
     private void load() {
         judge.each("entries", f -> {
             judge.count("events acked");
-            logs.get(f[0]).add(new Sent(f[0], Integer.parseInt(f[1]), parseLong(f[2]), parseLong(f[3]) / 1000, parseLong(f[4]) / 1000, f[5], Entry.parse(f[6])));
+            logs.get(f[0])
+                    .add(new Sent(
+                            f[0],
+                            Integer.parseInt(f[1]),
+                            parseLong(f[2]),
+                            parseLong(f[3]) / 1000,
+                            parseLong(f[4]) / 1000,
+                            f[5],
+                            Entry.parse(f[6])));
         });
         judge.each("refused-entries", _ -> judge.count("events refused by a broker whose clock was behind"));
         logs.values().forEach(log -> log.sort(Comparator.comparingLong(Sent::offset)));
@@ -63,8 +73,12 @@ final class TrialJudge {
 
     /** Whether reset-input said that it gave this record up. Keys that had passed it already keep its result. */
     private boolean givenUp(Sent sent) {
-        return sent.topic.equals("ticks") && judge.notes("given-up").stream().map(note -> note[2].split(" "))
-                .anyMatch(f -> sent.partition == parseLong(f[0]) && sent.offset >= parseLong(f[1]) && sent.offset < parseLong(f[2]));
+        return sent.topic.equals("ticks")
+                && judge.notes("given-up").stream()
+                        .map(note -> note[2].split(" "))
+                        .anyMatch(f -> sent.partition == parseLong(f[0])
+                                && sent.offset >= parseLong(f[1])
+                                && sent.offset < parseLong(f[2]));
     }
 
     /** An event is late if the log says so, or if it reached an idle partition after the time of day had made it late. */
@@ -82,7 +96,8 @@ final class TrialJudge {
         for (Sent sent : logs.get(topic)) {
             long time = sent.entry.time();
             boolean byLog = time <= watermarks[sent.partition], is = setAside.remove(sent.entry.id());
-            String which = topic + " " + sent.entry.text() + ", sent at " + at(sent.start) + " and acknowledged at " + at(sent.acked) + ",";
+            String which = topic + " " + sent.entry.text() + ", sent at " + at(sent.start) + " and acknowledged at "
+                    + at(sent.acked) + ",";
             if (byLog && !is && finished && !givenUp(sent)) {
                 judge.fail("PR32", which + " is late by the log, and was not set aside");
             } else if (is && !byLog && !idles) {
@@ -98,12 +113,15 @@ final class TrialJudge {
                 watermarks[sent.partition] = Math.max(watermarks[sent.partition], time - lateness - 1);
             }
         }
-        setAside.forEach(id -> judge.fail("PR32", "late-" + topic + " has event " + id + ", which was never sent there"));
+        setAside.forEach(
+                id -> judge.fail("PR32", "late-" + topic + " has event " + id + ", which was never sent there"));
     }
 
     private boolean metBrokerFault(Sent sent) {
-        return judge.notes("fault").stream().anyMatch(note -> note[2].matches("\\S+ k\\d.*")
-                && parseLong(note[0]) / 1000 < sent.acked && parseLong(note[0]) / 1000 > sent.start - 30_000);
+        return judge.notes("fault").stream()
+                .anyMatch(note -> note[2].matches("\\S+ k\\d.*")
+                        && parseLong(note[0]) / 1000 < sent.acked
+                        && parseLong(note[0]) / 1000 > sent.start - 30_000);
     }
 
     private void tallies() {
@@ -117,8 +135,12 @@ final class TrialJudge {
         }
         Set<Long> applied = new HashSet<>();
         for (Result result : results.get("tallies")) {
-            if (result.text.startsWith("P") ? fired.putIfAbsent(result.field(1), result) != null : !applied.add(result.field(1))) {
-                judge.fail(result.text.startsWith("P") ? "PR2 PR31" : "PR2 PR21", result.key + ": " + result.text + " was published again at " + at(result.seen));
+            if (result.text.startsWith("P")
+                    ? fired.putIfAbsent(result.field(1), result) != null
+                    : !applied.add(result.field(1))) {
+                judge.fail(
+                        result.text.startsWith("P") ? "PR2 PR31" : "PR2 PR21",
+                        result.key + ": " + result.text + " was published again at " + at(result.seen));
                 blameHeir(result);
             } else if (result.text.startsWith("E")) {
                 steps.computeIfAbsent(result.key, it -> new ArrayList<>()).add(result);
@@ -128,24 +150,34 @@ final class TrialJudge {
         ticks.forEach((key, sent) -> {
             sent.removeIf(it -> !applied.contains(it.entry.id()) && givenUp(it));
             replay(key, sent, steps.getOrDefault(key, List.of()));
-            sent.stream().filter(it -> it.entry.op().equals("alarm") && applied.contains(it.entry.id())).forEach(it -> alarm(it, fired.remove(it.entry.id())));
+            sent.stream()
+                    .filter(it -> it.entry.op().equals("alarm") && applied.contains(it.entry.id()))
+                    .forEach(it -> alarm(it, fired.remove(it.entry.id())));
         });
         if (finished) {
-            fired.values().forEach(result -> judge.fail("PR31", result.key + ": " + result.text + " fires a timer that no published step set"));
+            fired.values()
+                    .forEach(result -> judge.fail(
+                            "PR31", result.key + ": " + result.text + " fires a timer that no published step set"));
         }
     }
 
     private void blameHeir(Result result) {
-        if (judge.notes("phase").stream().anyMatch(note -> note[2].equals("heir") && parseLong(note[0]) / 1000 < result.seen)) {
+        if (judge.notes("phase").stream()
+                .anyMatch(note -> note[2].equals("heir") && parseLong(note[0]) / 1000 < result.seen)) {
             judge.fail("PR64", result.key + ": the job that took over repeated " + result.text);
         }
     }
 
     private void alarm(Sent set, Result fired) {
         if (fired == null && finished) {
-            judge.fail("PR31 PR48", set.key + ": the timer of " + set.entry.text() + ", sent at " + at(set.start) + ", never fired");
+            judge.fail(
+                    "PR31 PR48",
+                    set.key + ": the timer of " + set.entry.text() + ", sent at " + at(set.start) + ", never fired");
         } else if (fired != null && fired.seen < set.start + set.entry.a() - SLACK) {
-            judge.fail("PR35 PR48", set.key + ": a timer for " + set.entry.a() + " ms after " + at(set.start) + " had fired at " + at(fired.seen));
+            judge.fail(
+                    "PR35 PR48",
+                    set.key + ": a timer for " + set.entry.a() + " ms after " + at(set.start) + " had fired at "
+                            + at(fired.seen));
         } else if (fired != null) {
             judge.count("timers fired");
         }
@@ -160,14 +192,18 @@ final class TrialJudge {
             Result step = steps.get(n);
             String which = key + ": step " + step.text + " at " + at(step.seen);
             if (n >= ticks.size() || ticks.get(n).entry.id() != step.field(1)) {
-                judge.fail("PR1 PR3", which + " comes where the log has " + (n < ticks.size() ? ticks.get(n) : "no more"));
+                judge.fail(
+                        "PR1 PR3", which + " comes where the log has " + (n < ticks.size() ? ticks.get(n) : "no more"));
                 return;
             }
             Sent tick = ticks.get(n);
             hash = Rules.mix(hash, tick.entry.id());
             upgraded += step.field(2) == 2 ? 1 : 0;
             if (step.field(2) == 3 || step.field(5) != upgraded) {
-                judge.fail("PR66 PR20", which + " was made by code that cannot read its state, after " + upgraded + " steps of the new code");
+                judge.fail(
+                        "PR66 PR20",
+                        which + " was made by code that cannot read its state, after " + upgraded
+                                + " steps of the new code");
                 return;
             } else if (step.field(3) != n + 1 || step.field(4) != hash) {
                 judge.fail("PR19 PR20", which + " read other state than its " + n + " earlier steps had left");
@@ -189,20 +225,29 @@ final class TrialJudge {
     private void expiry(String which, Written written, Sent tick, Result step) {
         long id = written == null ? 0 : written.sent.entry.id();
         if (step.field(7) != (id != 0 && tick.entry.time() < written.sent.entry.time() + Entry.LIFETIME ? id : 0)) {
-            judge.fail("PR36", which + ", of time " + tick.entry.time() + ", is wrong about what expires in event time: " + written);
+            judge.fail(
+                    "PR36",
+                    which + ", of time " + tick.entry.time() + ", is wrong about what expires in event time: "
+                            + written);
         }
         boolean alive = id != 0 && step.seen < written.sent.start + Entry.LIFETIME - SLACK;
         boolean gone = id == 0 || tick.start > written.seen + Entry.LIFETIME + SLACK;
         if (step.field(6) == 0 ? alive : step.field(6) != id || gone) {
-            judge.fail("PR36 PR48", which + ", sent at " + at(tick.start) + (step.field(6) == 0 ? ", missed" : ", saw") + " what was written "
-                    + (id == 0 ? "never" : "between " + at(written.sent.start) + " and " + at(written.seen)));
+            judge.fail(
+                    "PR36 PR48",
+                    which + ", sent at " + at(tick.start) + (step.field(6) == 0 ? ", missed" : ", saw")
+                            + " what was written "
+                            + (id == 0 ? "never" : "between " + at(written.sent.start) + " and " + at(written.seen)));
         } else if (id != 0 && (alive || gone)) {
             judge.count(alive ? "reads of state that had to be alive" : "reads of state that had to have expired");
         }
     }
 
     private List<Sent> onTime(String topic) {
-        return logs.get(topic).stream().filter(sent -> !late.contains(sent.entry.id())).sorted(Comparator.comparingLong(sent -> sent.entry.time())).toList();
+        return logs.get(topic).stream()
+                .filter(sent -> !late.contains(sent.entry.id()))
+                .sorted(Comparator.comparingLong(sent -> sent.entry.time()))
+                .toList();
     }
 
     private void windows() {
@@ -212,7 +257,10 @@ final class TrialJudge {
         for (Sent order : onTime("orders")) {
             long time = order.entry.time();
             for (long start = time / Entry.SLIDE * Entry.SLIDE; start + Entry.WINDOW > time; start -= Entry.SLIDE) {
-                sliding.merge(order.entry.item() + " " + start + "," + (start + Entry.WINDOW), order.entry.amount(), Long::sum);
+                sliding.merge(
+                        order.entry.item() + " " + start + "," + (start + Entry.WINDOW),
+                        order.entry.amount(),
+                        Long::sum);
             }
             long[] session = open.get(order.key);
             if (session == null || time >= session[1]) {
@@ -242,22 +290,30 @@ final class TrialJudge {
 
     private void joins() {
         Map<String, List<Sent>> payments = new HashMap<>();
-        onTime("payments").forEach(payment -> payments.computeIfAbsent(payment.key, it -> new ArrayList<>()).add(payment));
+        onTime("payments")
+                .forEach(payment -> payments.computeIfAbsent(payment.key, it -> new ArrayList<>())
+                        .add(payment));
         Map<String, TreeMap<Long, Long>> prices = new HashMap<>();
-        logs.get("prices").forEach(price -> prices.computeIfAbsent(price.key, it -> new TreeMap<>()).put(price.entry.time(), price.entry.id()));
+        logs.get("prices")
+                .forEach(price -> prices.computeIfAbsent(price.key, it -> new TreeMap<>())
+                        .put(price.entry.time(), price.entry.id()));
         Map<Long, Long> given = new HashMap<>();
         results.get("priced").forEach(result -> given.put(result.field(0), result.field(1)));
         Set<String> paid = new HashSet<>(), priced = new HashSet<>();
         for (Sent order : onTime("orders")) {
             long time = order.entry.time();
             for (Sent payment : payments.getOrDefault(order.key, List.of())) {
-                if (payment.entry.time() >= time - Entry.PAID_BEFORE && payment.entry.time() <= time + Entry.PAID_AFTER) {
+                if (payment.entry.time() >= time - Entry.PAID_BEFORE
+                        && payment.entry.time() <= time + Entry.PAID_AFTER) {
                     paid.add(order.key + " " + order.entry.id() + "," + payment.entry.id());
                 }
             }
             // A late price counts from a moment that the record does not show, so the price before it may still stand.
             long price = 0;
-            for (long id : prices.getOrDefault(order.entry.item(), new TreeMap<>()).headMap(time, true).descendingMap().values()) {
+            for (long id : prices.getOrDefault(order.entry.item(), new TreeMap<>())
+                    .headMap(time, true)
+                    .descendingMap()
+                    .values()) {
                 if (!late.contains(id) || id == given.getOrDefault(order.entry.id(), 0L)) {
                     price = id;
                     break;
@@ -279,7 +335,9 @@ final class TrialJudge {
             } else if (expected.remove(text)) {
                 judge.count("results of windows and joins compared");
             } else if (finished) {
-                judge.fail("PR34", topic + " has " + text + " at " + at(result.seen) + ", which the batch computation does not");
+                judge.fail(
+                        "PR34",
+                        topic + " has " + text + " at " + at(result.seen) + ", which the batch computation does not");
             }
         }
         if (finished) {
@@ -295,7 +353,10 @@ final class TrialJudge {
                 answered.add(f[2]);
                 judge.count(f[3].equals("200") ? "large reads answered" : "reads refused as too large");
             } else if (!f[3].matches("0|503")) {
-                judge.fail("PR26 PR27", "a read (" + f[2] + ") from " + f[1] + " at " + Tape.clock(parseLong(f[0])) + " had a wrong answer, with code " + f[3]);
+                judge.fail(
+                        "PR26 PR27",
+                        "a read (" + f[2] + ") from " + f[1] + " at " + Tape.clock(parseLong(f[0]))
+                                + " had a wrong answer, with code " + f[3]);
             }
         });
         asked.removeAll(answered);

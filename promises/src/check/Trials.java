@@ -17,7 +17,18 @@ import org.apache.kafka.common.config.ConfigResource;
 
 /** Runs the almanac job under load through one trial after another. {@link TrialJudge} judges them all by the same rules. */
 final class Trials {
-    private static final List<String> ALL = List.of("storm", "outage", "cut-broker", "clocks", "large-reads", "backlog", "blocked-output", "poison", "lost-input", "upgrade", "stop");
+    private static final List<String> ALL = List.of(
+            "storm",
+            "outage",
+            "cut-broker",
+            "clocks",
+            "large-reads",
+            "backlog",
+            "blocked-output",
+            "poison",
+            "lost-input",
+            "upgrade",
+            "stop");
     /** Longer than the ten seconds for which a publisher trusts what it knows. */
     private static final int SUSPENDED_SECONDS = 15;
 
@@ -85,9 +96,19 @@ final class Trials {
     private Matcher awaitReason(String pattern, String promises) {
         long start = now();
         Matcher[] found = {null};
-        if (!await(90, () -> clients.statusTime > start && !clients.status.at("/health/healthy").asBoolean()
-                && (found[0] = Pattern.compile(pattern).matcher(clients.status.at("/health/reasons").toString())).find())) {
-            note("broken", promises + ": for 90 s no status was unhealthy and said '" + pattern + "'; the last has " + clients.status.path("health"));
+        if (!await(
+                90,
+                () -> clients.statusTime > start
+                        && !clients.status.at("/health/healthy").asBoolean()
+                        && (found[0] = Pattern.compile(pattern)
+                                        .matcher(clients.status
+                                                .at("/health/reasons")
+                                                .toString()))
+                                .find())) {
+            note(
+                    "broken",
+                    promises + ": for 90 s no status was unhealthy and said '" + pattern + "'; the last has "
+                            + clients.status.path("health"));
             return null;
         }
         note("blocked", clients.status.at("/health/reasons"));
@@ -126,11 +147,17 @@ final class Trials {
 
     /** One clock at a time jumps, and later jumps back. Ranges move meanwhile, but no node starts. */
     private void clocks() {
-        List<Node> victims = List.of(faults.any(faults.active()), faults.any(cluster.brokers), faults.leader(), faults.any(faults.active()), faults.any(cluster.brokers));
+        List<Node> victims = List.of(
+                faults.any(faults.active()),
+                faults.any(cluster.brokers),
+                faults.leader(),
+                faults.any(faults.active()),
+                faults.any(cluster.brokers));
         int sign = run.random.nextBoolean() ? 1 : -1;
         for (Node node : victims) {
             // A broker refuses records that are more than an hour ahead of its clock, and in the inputs two minutes.
-            int seconds = (sign = -sign) * faults.any(node.kind.equals("broker") ? List.of(40, 600) : List.of(40, 600, 7200, 200_000));
+            int seconds = (sign = -sign)
+                    * faults.any(node.kind.equals("broker") ? List.of(40, 600) : List.of(40, 600, 7200, 200_000));
             note("fault", "clock " + node + " " + seconds + " s (trial)");
             senders.stampsMayBeRefused = node.kind.equals("broker") && seconds < -120;
             node.shiftClock(seconds);
@@ -166,7 +193,9 @@ final class Trials {
         for (boolean bothClocks : List.of(false, true)) {
             Set<Node> victims = new LinkedHashSet<>(List.of(faults.move()[0], faults.leader()));
             note("fault", "suspend " + victims + (bothClocks ? " with both clocks" : "") + " (trial)");
-            List<Runnable> heals = victims.stream().map(node -> cluster.cut(node, cluster.all, Cluster.Cut.BOTH)).toList();
+            List<Runnable> heals = victims.stream()
+                    .map(node -> cluster.cut(node, cluster.all, Cluster.Cut.BOTH))
+                    .toList();
             victims.forEach(node -> node.signal("STOP"));
             sleep(SUSPENDED_SECONDS * 1000 + 200);
             for (Node node : victims) {
@@ -185,18 +214,26 @@ final class Trials {
     private Node spare() {
         insist("rescale", "{\"workers\":3}");
         run.calm("on three workers");
-        return cluster.workers.stream().filter(node -> !faults.active().contains(node)).findFirst().orElseThrow();
+        return cluster.workers.stream()
+                .filter(node -> !faults.active().contains(node))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Starts a worker as the only spare, and drains another into it. Returns false if it is not admitted. */
     private boolean promote(Node node) {
         List<Node> active = faults.active();
-        List<Node> others = cluster.workers.stream().filter(other -> other != node && !active.contains(other)).toList();
+        List<Node> others = cluster.workers.stream()
+                .filter(other -> other != node && !active.contains(other))
+                .toList();
         others.forEach(Node::kill);
         await(30, () -> clients.status.path("spares").isEmpty());
         node.start();
         int life = node.life;
-        boolean settled = await(180, () -> node.life > life || clients.status.path("spares").toString().contains(node.id));
+        boolean settled = await(
+                180,
+                () -> node.life > life
+                        || clients.status.path("spares").toString().contains(node.id));
         if (!settled) {
             note("broken", "PR41 PR66: " + node + " was neither admitted nor refused in three minutes");
         }
@@ -211,7 +248,14 @@ final class Trials {
                 if (node.version == active.getFirst().version) {
                     note("broken", "PR9 PR54: a drain into " + node + " was refused, although it has the same code");
                 }
-                await(180, () -> clients.status.path("spares").path(0).path("stance").asText().equals("warm"));
+                await(
+                        180,
+                        () -> clients.status
+                                .path("spares")
+                                .path(0)
+                                .path("stance")
+                                .asText()
+                                .equals("warm"));
                 second.version = node.version;
                 second.start();
                 await(180, () -> clients.status.path("spares").size() > 1);
@@ -242,15 +286,21 @@ final class Trials {
         long end = now() + 25_000_000;
         // This process must hold the answers too.
         Semaphore room = new Semaphore(2);
-        List<Runnable> reads = List.of(() -> senders.readLarge("view", List.of("large"), 120), () -> senders.readLarge("oversized view", List.of("huge"), 800),
-                () -> senders.readLarge("names", keys.subList(0, 20), 20), () -> senders.readLarge("oversized names", keys, 20), () -> senders.readLarge("names", List.of("huge"), 800));
-        List<Thread> readers = reads.stream().map(read -> spawn("large reads", () -> {
-            for (; now() < end; sleep(500)) {
-                room.acquire();
-                read.run();
-                room.release();
-            }
-        })).toList();
+        List<Runnable> reads = List.of(
+                () -> senders.readLarge("view", List.of("large"), 120),
+                () -> senders.readLarge("oversized view", List.of("huge"), 800),
+                () -> senders.readLarge("names", keys.subList(0, 20), 20),
+                () -> senders.readLarge("oversized names", keys, 20),
+                () -> senders.readLarge("names", List.of("huge"), 800));
+        List<Thread> readers = reads.stream()
+                .map(read -> spawn("large reads", () -> {
+                    for (; now() < end; sleep(500)) {
+                        room.acquire();
+                        read.run();
+                        room.release();
+                    }
+                }))
+                .toList();
         sleep(10_000);
         faults.blow(faults.move()[0], "kill-empty", "trial");
         readers.forEach(Run::join);
@@ -261,7 +311,8 @@ final class Trials {
         note("fault", "kill every worker (trial)");
         cluster.workers.forEach(Node::kill);
         senders.backlog();
-        clients.ends(Clients.partitions("ticks")).forEach((partition, end) -> clients.ackedEnds.set(partition.partition(), end));
+        clients.ends(Clients.partitions("ticks"))
+                .forEach((partition, end) -> clients.ackedEnds.set(partition.partition(), end));
         cluster.workers.forEach(Node::start);
         long start = now();
         await(90, () -> clients.lastResult.get() > start);
@@ -283,8 +334,13 @@ final class Trials {
     }
 
     private void limitTallies(String bytes) throws Exception {
-        clients.admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "tallies"),
-                List.of(new AlterConfigOp(new ConfigEntry("max.message.bytes", bytes), AlterConfigOp.OpType.SET)))).all().get();
+        clients.admin
+                .incrementalAlterConfigs(Map.of(
+                        new ConfigResource(ConfigResource.Type.TOPIC, "tallies"),
+                        List.of(new AlterConfigOp(
+                                new ConfigEntry("max.message.bytes", bytes), AlterConfigOp.OpType.SET))))
+                .all()
+                .get();
     }
 
     /** One record makes the job throw an exception, and one an Error. Each is skipped, and the second order is followed at once by the loss of every node. */
@@ -296,7 +352,8 @@ final class Trials {
             String advice = "skip-record[^\"]*--partition " + Clients.partitionOf(key) + " --offset (\\d+)";
             Matcher reason = awaitReason(advice, "PR56 PR58");
             if (reason != null) {
-                String body = "{\"stage\":\"ticks\",\"topic\":\"ticks\",\"partition\":" + Clients.partitionOf(key) + ",\"offset\":" + reason.group(1);
+                String body = "{\"stage\":\"ticks\",\"topic\":\"ticks\",\"partition\":" + Clients.partitionOf(key)
+                        + ",\"offset\":" + reason.group(1);
                 remedy("skip-record", body, advice);
             }
             if (op.equals("error")) {
@@ -328,10 +385,14 @@ final class Trials {
         cluster.workers.forEach(Node::kill);
         sleep(3000);
         long end = clients.ends(List.of(partition)).get(partition);
-        clients.admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(end))).all().get();
+        clients.admin
+                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(end)))
+                .all()
+                .get();
         cluster.workers.forEach(Node::start);
         if (awaitReason("reset-input", "PR75") != null) {
-            Matcher lost = Pattern.compile("offsets (\\d+) to (\\d+)").matcher(remedy("reset-input", "{\"stage\":\"ticks\",\"to\":\"earliest\"", "reset-input"));
+            Matcher lost = Pattern.compile("offsets (\\d+) to (\\d+)")
+                    .matcher(remedy("reset-input", "{\"stage\":\"ticks\",\"to\":\"earliest\"", "reset-input"));
             if (lost.find() && Long.parseLong(lost.group(2)) == end - 1) {
                 note("given-up", partition.partition() + " " + lost.group(1) + " " + end);
             } else {
@@ -388,7 +449,9 @@ final class Trials {
     private void raiseLevel(int stormSeconds) {
         senders.bursting = true;
         if (level() != 0) {
-            note("broken", "PR83: the controllers keep the job at level 0, but it has " + clients.status.path("features"));
+            note(
+                    "broken",
+                    "PR83: the controllers keep the job at level 0, but it has " + clients.status.path("features"));
         }
         List<Thread> storm = run.storm(stormSeconds);
         sleep(stormSeconds * 300L);
@@ -396,7 +459,9 @@ final class Trials {
         for (long end = now() + 180_000_000; level() < 1 && now() < end; sleep(1000)) {
             clients.order("raise-feature-level", "{\"confirm\":true}");
         }
-        note(level() > 0 ? "raised" : "broken", "PR83: after raise-feature-level the job has " + clients.status.path("features"));
+        note(
+                level() > 0 ? "raised" : "broken",
+                "PR83: after raise-feature-level the job has " + clients.status.path("features"));
         cluster.controllerOptions.clear();
         storm.forEach(Run::join);
     }

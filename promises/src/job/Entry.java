@@ -4,6 +4,7 @@ package job;
 public record Entry(long id, long time, String op, long a) {
     /** Of orders, payments and prices. */
     public static final long LATENESS = 2000, IDLE = 3000;
+
     public static final long TICK_LATENESS = 5000, LIFETIME = 20_000;
     public static final long WINDOW = 6000, SLIDE = 2000, GAP = 1500, PAID_BEFORE = 500, PAID_AFTER = 2000;
     public static final int PAGE_CHARS = 50_000;

@@ -39,7 +39,8 @@ class RandomChainsTest {
     void chainingAndCombiningChangeNoResult(long seed) {
         List<Rig.Event> events = Rig.events(seed, 40, "left");
         Rig plain = new Rig(Disruption.NONE, pipeline -> new Tree(seed, false).describe(pipeline));
-        Rig chained = new Rig(Disruption.values()[(int) (seed % 3)], pipeline -> new Tree(seed, true).describe(pipeline));
+        Rig chained =
+                new Rig(Disruption.values()[(int) (seed % 3)], pipeline -> new Tree(seed, true).describe(pipeline));
 
         plain.send(events);
         for (int from = 0; from < events.size(); from += 10) {
@@ -73,7 +74,8 @@ class RandomChainsTest {
                     : numbers.keyBy(number -> "n" + number % 2, Codecs.STRING, Codecs.LONG);
             List<Flow<String, Long>> flows = new ArrayList<>(List.of(operator("m", root)));
             for (int left = random.nextInt(1, 5); left > 0; left--) {
-                Flow<String, Long> before = random.nextBoolean() ? flows.getLast() : flows.get(random.nextInt(flows.size()));
+                Flow<String, Long> before =
+                        random.nextBoolean() ? flows.getLast() : flows.get(random.nextInt(flows.size()));
                 // The timers of one instant would fire in the order of these names, were it not for the chain.
                 String name = (char) random.nextInt('a', 'z') + "-" + left;
                 flows.add(operator(name, isChained ? before.chained(Codecs.LONG) : before.byKey(Codecs.LONG)));
@@ -89,13 +91,15 @@ class RandomChainsTest {
                 case 1 -> sums(name, records, sliding());
                 case 2 -> sums(name, records, Windows.session(millis(15)));
                 case 3 -> records.inTimeOrder().reduce(name, (soFar, number) -> 31 * soFar + number);
-                case 4 -> records.window(sliding())
-                        .aggregate(name, Aggregate.<Long, Long>of(Codecs.LONG, () -> 7L, Long::sum))
-                        .map(window -> window.value() + window.startMillis());
-                case 5 -> records.window(sliding())
-                        .withUpdates()
-                        .reduce(name, Long::sum)
-                        .map(update -> update.value() + update.revision());
+                case 4 ->
+                    records.window(sliding())
+                            .aggregate(name, Aggregate.<Long, Long>of(Codecs.LONG, () -> 7L, Long::sum))
+                            .map(window -> window.value() + window.startMillis());
+                case 5 ->
+                    records.window(sliding())
+                            .withUpdates()
+                            .reduce(name, Long::sum)
+                            .map(update -> update.value() + update.revision());
                 default -> function(name, records);
             };
         }
@@ -124,8 +128,10 @@ class RandomChainsTest {
 
         private static void publish(String name, Flow<String, Long> flow) {
             flow.byKey(Codecs.LONG)
-                    .process(name, (String _, Long number, Context context, Consumer<String> out) ->
-                            out.accept(name + " " + context.timestampMillis() + " " + number))
+                    .process(
+                            name,
+                            (String _, Long number, Context context, Consumer<String> out) ->
+                                    out.accept(name + " " + context.timestampMillis() + " " + number))
                     .to(Rig.OUT);
         }
     }
