@@ -67,7 +67,8 @@ class MixedTimerKeysTest {
             harness.atOnce(() -> {
                 for (int left = random.nextInt(20); left > 0; left--) {
                     long dueMillis = nowMillis + random.nextInt(-2, 8);
-                    input.send(keys.get(random.nextInt(KEYS)), random.nextInt(3) == 0 ? -dueMillis : dueMillis, nowMillis);
+                    input.send(
+                            keys.get(random.nextInt(KEYS)), random.nextInt(3) == 0 ? -dueMillis : dueMillis, nowMillis);
                 }
             });
         }
