@@ -21,7 +21,7 @@ shop-operations 20 chaos --job shop --operations --rate 300
 metering-operations 15 chaos --operations --rate 500
 trims 14 check 0 changes=trims
 trials-of-faults 9 check 30 trials=storm,outage,cut-broker,clocks,wrong-clock-at-start,suspension
-storms 9 check 120
+storms 9 check_onto_9_partitions 120
 changes 8 check 30 changes=storm,growth,graph,growth,restore
 shop-disasters 8 chaos --job shop --disasters --rate 300
 shop-tls 7 chaos --job shop --tls --rate 300
@@ -37,7 +37,8 @@ RUNS
   for trap in coming-home,slow-machines small-disks,store-outage dead-machines,shared-files; do
     echo "$trap 7 check 0 $trap"
   done
-  for trap in lost-files full-disks lost-journal lost-control-log stale-brokers old-voter forgotten-after-a-cut \
+  echo "full-disks 5 check_an_import 0 full-disks"
+  for trap in lost-files lost-journal lost-control-log stale-brokers old-voter forgotten-after-a-cut \
     frozen-through-replace journal-lost-in-a-savepoint empty-voter forgotten-producer; do
     echo "$trap 5 check 0 $trap"
   done
@@ -59,10 +60,12 @@ groups_of() {
     xargs -n "$cores_per_run" | awk -v size="$cores_per_run" -v OFS=, 'NF == size { $1 = $1; print }'
 }
 
-# These four are the commands of the runs. Each becomes the run's process.
+# These are the commands of the runs. Each becomes the run's process.
 chaos() { pinned "$TIDEWATER" chaos --seed "$seed" --duration 1m --dir "$TMPDIR/run" "$@"; }
 simulate() { pinned "$TIDEWATER" simulate --from "${seed}000" "$@"; }
 check() { RATE=300 SHRINK=4 pinned "$home/promises/check.sh" "$seed" "$@"; }
+check_onto_9_partitions() { HEIR_PARTITIONS=9 check "$@"; }
+check_an_import() { IMPORT=1 check "$@"; }
 check_from_earlier() { EARLIER=$earlier check "$@"; }
 
 pinned() {
