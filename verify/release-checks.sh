@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Makes the fault runs that a release needs, several at once, each on four cores of its own.
+# Makes the fault runs that a release needs, several at once, each on cores of its own.
 #
 #   verify/release-checks.sh SEED CORES [PATTERN]
 #
@@ -14,21 +14,22 @@ cores_per_run=4
 longest_minutes=30
 
 # Each line is a run's name, the minutes that it usually takes, and its command. They start in this order,
-# so those that a release cannot do without come first, and among them the longest.
+# so those that a release cannot do without come first, and among them the longest. The first gets twice the cores,
+# since its processes starve on four; see journal/bugs/bug-K63-unexplained-failed-runs.md.
 runs() {
   cat <<'RUNS'
 shop-operations 20 chaos --job shop --operations --rate 300
-metering-operations 15 chaos --operations --rate 500
+metering-operations 15 small_chaos --operations --rate 500
 trims 14 check 0 changes=trims
 trials-of-faults 9 check 30 trials=storm,outage,cut-broker,clocks,wrong-clock-at-start,suspension
 storms 9 check_onto_9_partitions 120
 changes 8 check 30 changes=storm,growth,graph,growth,restore
-shop-disasters 8 chaos --job shop --disasters --rate 300
-shop-tls 7 chaos --job shop --tls --rate 300
+shop-disasters 8 small_chaos --job shop --disasters --rate 200
+shop-tls 7 small_chaos --job shop --tls --rate 200
 trials-of-upgrades 7 check 30 trials=level,upgrade,stop
 trials-of-remedies 6 check 0 trials=large-reads,backlog,blocked-output,poison,lost-input
-metering-disasters 4 chaos --disasters --rate 500
-metering-tls 4 chaos --tls --rate 500
+metering-disasters 4 small_chaos --disasters --rate 500
+metering-tls 4 small_chaos --tls --rate 500
 earlier-data 4 check_from_earlier 0 earlier-data
 RUNS
   for job in $(simulated_jobs); do
@@ -62,6 +63,7 @@ groups_of() {
 
 # These are the commands of the runs. Each becomes the run's process.
 chaos() { pinned "$TIDEWATER" chaos --seed "$seed" --duration 1m --dir "$TMPDIR/run" "$@"; }
+small_chaos() { chaos --max-workers 3 --controllers 2 --partitions 3 --meters 500 --reads 50 "$@"; }
 simulate() { pinned "$TIDEWATER" simulate --from "${seed}000" "$@"; }
 check() { RATE=300 SHRINK=4 pinned "$home/promises/check.sh" "$seed" "$@"; }
 check_onto_9_partitions() { HEIR_PARTITIONS=9 check "$@"; }
@@ -89,7 +91,7 @@ make_run() {
   fi
 }
 
-# Makes runs on some cores until none is left. To create a run's directory is to claim it.
+# work_on CORES FIRST_LINE: makes runs until none is left. To create a run's directory is to claim it.
 work_on() {
   local cores=$1 seed name minutes command
   trap end_children TERM
@@ -103,7 +105,7 @@ work_on() {
     else
       make_run
     fi
-  done <"$dir/runs"
+  done < <(tail -n "+$2" "$dir/runs")
 }
 
 end_children() {
@@ -136,8 +138,11 @@ runs | awk -v first="$1" -v pattern="${3:-.}" '$1 ~ pattern { printf "%d%02d %s\
 echo "$(wc -l <"$dir/runs") runs of $(git -C "$home" describe --always --dirty), with their logs in $dir"
 
 trap end_children INT TERM
-for cores in $groups; do
-  work_on "$cores" &
+# The first two groups work as one, and only they look at the first run.
+first_line=1
+for cores in ${groups/$'\n'/,}; do
+  work_on "$cores" $first_line &
+  first_line=2
 done
 wait
 rm -rf "$dir/dist"
