@@ -14,27 +14,26 @@ cores_per_run=4
 longest_minutes=30
 
 # Each line is a run's name, the minutes that it usually takes, and its command. They start in this order,
-# so those that a release cannot do without come first, and among them the longest. The first gets twice the cores,
-# since its processes starve on four; see journal/bugs/bug-K63-unexplained-failed-runs.md.
+# so those that a release cannot do without come first, and among them the longest.
 runs() {
   cat <<'RUNS'
 shop-operations 20 chaos --job shop --operations --rate 300
+shop-disasters 6 small_chaos --job shop --disasters --rate 200
+shop-tls 5 small_chaos --job shop --tls --rate 200
 metering-operations 15 small_chaos --operations --rate 500
 trims 14 check 0 changes=trims
 trials-of-faults 9 check 30 trials=storm,outage,cut-broker,clocks,wrong-clock-at-start,suspension
-storms 9 check_onto_9_partitions 120
+storms 9 check_onto_9_partitions 80
 changes 8 check 30 changes=storm,growth,graph,growth,restore
-shop-disasters 8 small_chaos --job shop --disasters --rate 200
-shop-tls 7 small_chaos --job shop --tls --rate 200
 trials-of-upgrades 7 check 30 trials=level,upgrade,stop
-trials-of-remedies 6 check 0 trials=large-reads,backlog,blocked-output,poison,lost-input
 metering-disasters 4 small_chaos --disasters --rate 500
 metering-tls 4 small_chaos --tls --rate 500
-earlier-data 4 check_from_earlier 0 earlier-data
+earlier-data 5 check_from_earlier 0 earlier-data
 RUNS
   for job in $(simulated_jobs); do
     echo "simulate-$job 1 simulate --job $job --seeds 40"
   done
+  echo "trials-of-remedies 6 check 0 trials=large-reads,backlog,blocked-output,poison,lost-input"
   for trap in coming-home,slow-machines small-disks,store-outage dead-machines,shared-files; do
     echo "$trap 7 check 0 $trap"
   done
@@ -91,12 +90,17 @@ make_run() {
   fi
 }
 
-# work_on CORES FIRST_LINE: makes runs until none is left. To create a run's directory is to claim it.
+# The shop job needs a pair of groups. See journal/bugs/bug-K63-unexplained-failed-runs.md.
+would_starve() {
+  [[ $name == shop-* && $(taskset -c "$cores" nproc) = "$cores_per_run" ]]
+}
+
+# Makes runs on some cores until none is left. To create a run's directory is to claim it.
 work_on() {
   local cores=$1 seed name minutes command
   trap end_children TERM
   while read -r seed name minutes command; do
-    if ! mkdir "$dir/$name" 2>/dev/null; then
+    if would_starve || ! mkdir "$dir/$name" 2>/dev/null; then
       continue
     elif [[ $command == check_from_earlier* && -z $earlier ]]; then
       report "NOT RUN" "EARLIER is not set"
@@ -105,7 +109,7 @@ work_on() {
     else
       make_run
     fi
-  done < <(tail -n "+$2" "$dir/runs")
+  done <"$dir/runs"
 }
 
 end_children() {
@@ -138,13 +142,14 @@ runs | awk -v first="$1" -v pattern="${3:-.}" '$1 ~ pattern { printf "%d%02d %s\
 echo "$(wc -l <"$dir/runs") runs of $(git -C "$home" describe --always --dirty), with their logs in $dir"
 
 trap end_children INT TERM
-# The first two groups work as one, and only they look at the first run.
-first_line=1
-for cores in ${groups/$'\n'/,}; do
-  work_on "$cores" $first_line &
-  first_line=2
+# The first four groups work in pairs.
+for cores in $(head -n 4 <<<"$groups" | xargs -n 2 | tr ' ' ,) $(tail -n +5 <<<"$groups"); do
+  work_on "$cores" &
 done
 wait
+while read -r seed name _; do
+  [ -d "$dir/$name" ] || report "NOT RUN" "it needs $((2 * cores_per_run)) cores"
+done <"$dir/runs"
 rm -rf "$dir/dist"
 find "$dir" -maxdepth 1 -type d -empty -delete
 
