@@ -139,9 +139,14 @@ public final class RequestChecker {
         }
 
         private void checkOwner(Request request) {
-            if (grantsFor(request).noneMatch(grant -> grant.successors().isEmpty() || grant.turnInMillis() > 0)) {
+            if (grantsFor(request).noneMatch(grant -> grant.successors().isEmpty() || awaitsItsTurn(grant))) {
                 throw new Violation("P16", host + " made " + request + " after it was told to release that key");
             }
+        }
+
+        /** One that never takes its turn is for {@link ProgressChecker} to find. */
+        private boolean awaitsItsTurn(Grant grant) {
+            return grant.turnInMillis() > 0 && !released.contains(grant.epoch());
         }
 
         /** That a key's epochs rise from owner to owner is for {@link OwnershipChecker} to judge. */
