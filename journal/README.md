@@ -126,7 +126,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
 - [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
-- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), [a third](runs/third-reading-after-f82a90be.md) and [a fourth](runs/fourth-reading-after-f82a90be.md)
+- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), [a third](runs/third-reading-after-f82a90be.md), [a fourth](runs/fourth-reading-after-f82a90be.md) and [a fifth](runs/fifth-reading-after-f82a90be.md)
 
 ## Bugs
 One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).

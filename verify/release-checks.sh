@@ -23,7 +23,7 @@ shop-tls 5 small_chaos --job shop --tls --rate 200
 metering-operations 15 small_chaos --operations --rate 500
 trims 14 check 0 changes=trims
 trials-of-faults 9 check 30 trials=storm,outage,cut-broker,clocks,wrong-clock-at-start,suspension
-storms 9 check_onto_9_partitions 80
+storms 7 check_onto_9_partitions 80
 changes 8 check 30 changes=storm,growth,graph,growth,restore
 trials-of-upgrades 7 check 30 trials=level,upgrade,stop
 metering-disasters 4 small_chaos --disasters --rate 500

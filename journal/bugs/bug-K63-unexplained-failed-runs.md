@@ -1,6 +1,6 @@
 # K63. Failed fault runs that have no explanation
 
-**Open.** Rank check, weak check. Eight runs of `tidewater chaos --job shop` caught up too late or did not level off, and nobody has proved why, though none gave a wrong answer. Leave a job with several stages cores to spare, and watch the size of its store.
+**Open.** Rank check, weak check. Ten runs of `tidewater chaos --job shop` caught up too late or did not level off, though none gave a wrong answer. The two that were watched were short of processor time, and the records of most others are gone. Leave a job with several stages cores to spare, and watch the size of its store.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -18,7 +18,7 @@ A busy loop on the test's core for its first 45 s makes it fail. It passes under
 [The long runs](../runs/long-runs.md) also have a store that was still growing by 21%, and four reads of runs that were missing.
 
 ## Cause
-It is not known. A failure of P7 like the first has since been traced to [E1](bug-E1-no-collection-while-a-savepoint-waits.md), but the first's record is gone. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
+For the older runs it is not known. A failure of P7 like the first has since been traced to [E1](bug-E1-no-collection-while-a-savepoint-waits.md), but the first's record is gone. In seed 7310003 the cores were 98 to 100% busy throughout, so that one was probably short of processor time. A seed fixes the order of faults but not their timing, and the records were not kept.
 
 ### The two runs whose records were kept
 They were made before runs recorded how busy their cores were.
@@ -29,6 +29,26 @@ The last stages were still behind at the limit, and did ten times as much a seco
 
 **It does not explain seed 9404.** Its workers logged three stalls in the drill, of 0.8 s in all. One of them published almost nothing for over a minute, which is [E20](bug-E20-silence-when-commits-slow-down.md).
 After that, two outputs took only small batches, about one in five seconds. The 378 late results of seed 5 may have had the same cause.
+
+### Two runs that were watched
+[Seeds 7201 and 7307](../runs/fifth-reading-after-f82a90be.md#failed-runs) missed P5 on four cores, which were 99% busy with the run itself. In both, the storm ended with every node restarted, and left the job with two workers.
+Their engine threads were then never idle, and yet ran for only about a fifth of the time. After their first seconds they waited for no old owner and no store. Nothing was stuck.
+Linux's counters for each thread show where the cores went in seed 7201:
+
+| | cores |
+| --- | ---: |
+| three brokers | 1.3 |
+| the checker and its S3 server | 0.5 |
+| three controllers | 0.45 |
+| the spares' warm-ups | 0.3 |
+| the engine threads of all six workers | 0.45 |
+| their other threads | 1.0 |
+
+So the threads that end a backlog got about a tenth of the machine. Each was slow too, since `chaos` gives it only the first-tier compiler and a cache of 1 MiB. Lowering the rate hardly helps, since marks and commits cost the same at any rate.
+In a run of the outside check, three quarters of the batches between stages held only marks. The proof would be the same seeds on more cores, which has not been run.
+
+**A restored job that missed its three minutes** in the outside check, with seed 880301 on `f82a90be`, was probably the same. It must replay all the input since a random savepoint, and that run had 523,843 events.
+Other runs filled its cores, and at the 1,500 events a second that it made, three minutes are enough for 270,000. Its record is gone. The restored jobs of seeds 7313 and 7401 came to rest in 6 and 14 s, but had at most a ninth as much to replay.
 
 ### On two cores
 The README's two commands were run from a fresh clone of `2c11d9d9`, on two cores of a machine whose other cores were full. The demo passed in under three minutes, with the build.

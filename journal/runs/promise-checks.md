@@ -1,6 +1,6 @@
 # Every run of the check of the promises
 
-[The check](../../promises/README.md) judges [the list of promises](../../docs/promises.md) from outside, with every node as its own process. This page and [the later readings](fourth-reading-after-f82a90be.md) have every run, failed ones too.
+[The check](../../promises/README.md) judges [the list of promises](../../docs/promises.md) from outside, with every node as its own process. This page and the later readings, up to [the fifth](fifth-reading-after-f82a90be.md), have every run, failed ones too.
 No run is repeated to get a pass. Seconds are those of the storms. Unless a row says otherwise, a run had seven cores of a busy machine, so its latencies say nothing of PR8.
 
 ## The first runs, of `6bfbb9f`
