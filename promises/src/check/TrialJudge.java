@@ -275,8 +275,8 @@ final class TrialJudge {
         }
         Map<String, Long> peaks = new HashMap<>();
         sliding.forEach((window, sum) -> {
-            long start = (parseLong(window.split(",")[1]) - 1) / Entry.WINDOW * Entry.WINDOW;
-            peaks.merge(window.split(" ")[0] + " " + start + "," + (start + Entry.WINDOW), sum, Math::max);
+            long start = (parseLong(window.split(",", 0)[1]) - 1) / Entry.WINDOW * Entry.WINDOW;
+            peaks.merge(window.split(" ", 0)[0] + " " + start + "," + (start + Entry.WINDOW), sum, Math::max);
         });
         compare("sliding", linesOf(sliding), results.get("sliding"));
         compare("peaks", linesOf(peaks), results.get("peaks"));
