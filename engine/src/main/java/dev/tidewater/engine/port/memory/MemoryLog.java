@@ -143,6 +143,11 @@ public class MemoryLog implements Log {
     }
 
     @Override
+    public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        exists(partition, then);
+    }
+
+    @Override
     public void exists(Partition partition, Consumer<Result<Boolean>> then) {
         answer(then, partition.index() < partitionCounts.getOrDefault(partition.topic(), partitionsOfNewTopics));
     }
@@ -251,6 +256,11 @@ public class MemoryLog implements Log {
     }
 
     /** It has no followers to wait for. */
+    @Override
+    public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        answer(then, shelf(partition).end());
+    }
+
     @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         extent(partition, then);
