@@ -19,8 +19,11 @@ The release checks now give the shop job eight cores, with the same loads and li
 | `e981afc6` | `7103 30 changes=growth,restore,growth` | A table and its stream grow before and after a start from a savepoint. 17 faults and 31,982 usages |
 | `ee76591f` | `7313 0 earlier-data`, from `f82a90be` | 13 faults and 30,161 events |
 | `62502f64` | `7401 80` | Moves in turns, of which savepoints called some off. 27 faults and 57,684 events |
+| `62502f64` | `7402 0 changes=trims` | The narrower check of trims. They came after 70 minutes by the job's clock. Beside a build, it then took 136 s of the 180 allowed to recover from the loss of every disk |
 
-The last two had `RATE=300`, `SHRINK=4` and `HEIR_PARTITIONS=9`. Their logs do not say whether workers or the controller rewrote the savepoint.
+`simulate` passed 40 seeds each of `REQUESTS` from 7525000 and `TABLES` from 7536000, and 8 each of `REQUESTS` and `ROLLUPS` from 740000.
+
+Seeds 7313 and 7401 had `RATE=300`, `SHRINK=4` and `HEIR_PARTITIONS=9`. Their logs do not say whether workers or the controller rewrote the savepoint.
 
 Two new tests compare a job with a plainer form of itself, under moves and crashes. `RandomChainsTest` passed for 400 random trees of operators.
 `MixedTimerKeysTest` passed for 30 seeds, after a run of 300 had been ended for lack of time, with no verdict. It tests answers, and not the heap.
@@ -41,7 +44,7 @@ Two new tests compare a job with a plainer form of itself, under moves and crash
 
 ## Found by reading or watching
 - Reads of the store that events wait for had a low priority. On full cores those threads ran for 4% of the time that they wanted to, against about 16% for the others.
-- A load that was parked before its epoch froze did not count as a need for the epoch's inherited spans. That could cost time in a chain of moves, and was reported before the change was merged.
+- A load that was parked before its epoch froze did not count as a need for the epoch's inherited spans. That could cost time in a chain of moves, and was mended before the change was merged.
 - The manual said that a savepoint gives up after twenty failure timeouts. In seed 7201 one tried for five minutes, since the limit grows while commits are slow. The manual now says so.
 
 ## Tests and models that had changed
