@@ -32,6 +32,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [A failover with the working set in the store](decisions/failover-from-the-store.md)
 - [Large keys](decisions/large-keys.md)
 - [Checking a restore](decisions/checking-a-restore.md)
+- [Workers rewrite a savepoint for other partitions](decisions/shared-rewrites.md)
 - [Incremental savepoints](decisions/incremental-savepoints.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
 - [Small files, purged where the dead bytes are](decisions/small-files.md)
@@ -93,6 +94,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Moves in turns](decisions/moves-in-turns.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md), and [its cost at a steady rate](decisions/cost-at-a-steady-rate.md)
+- [Why the first version was cheaper, and storing results once](decisions/cost-against-the-first-version.md); [the brokers' CPU](decisions/broker-cpu.md); [a cache that is a tenth of the state](decisions/small-caches.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
@@ -122,6 +124,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [Trims of a topic between stages, on real processes](runs/trims-between-stages.md)
 - [The long runs](runs/long-runs.md), [running the tests](decisions/running-the-tests.md), and [recovering on two cores](decisions/two-cores.md)
+- [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
