@@ -44,6 +44,9 @@ public final class Run {
                     "collection-interval=2s"));
         }
         Strains.prepare(cluster, trap);
+        if (trap.startsWith("trials=level")) {
+            cluster.controllerOptions.addAll(List.of("--feature-level", "0"));
+        }
         cluster.brokerSettings.addAll(Traps.brokerSettings(trap));
         note(
                 "setup",
@@ -268,6 +271,12 @@ public final class Run {
         cluster.nodes().forEach(Node::kill);
         cluster.workers.forEach(Node::emptyDisk);
         cluster.nodes().forEach(Node::start);
+    }
+
+    /** A disaster, after which no earlier status counts. */
+    void restartEverything() {
+        disaster();
+        clients.status = Clients.JSON.missingNode();
     }
 
     /** Waits until the job says that it is at rest, and is past all that had been acknowledged when the faults stopped. */

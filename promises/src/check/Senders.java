@@ -20,6 +20,7 @@ final class Senders {
     static final List<String> OUTPUTS = List.of(
             "tallies",
             "sliding",
+            "peaks",
             "sessions",
             "priced",
             "paid",
@@ -35,6 +36,8 @@ final class Senders {
 
     final AtomicLong lastUpgradedStep = new AtomicLong();
     volatile boolean sending = true;
+    /** Whether every tenth order is followed at once by four for the same item, so that one commit has them all. */
+    volatile boolean bursting;
     /** While a broker's clock is far behind. An event that it refuses is in no log, so the judge objects to any result of it. */
     volatile boolean stampsMayBeRefused;
 
@@ -90,7 +93,10 @@ final class Senders {
             String customer = "c" + random.nextInt(120);
             if (second < 12 || (second < 24 && Clients.partitionOf(customer) % 2 == now / 30_000 % 2)) {
                 long time = now - (random.nextInt(100) == 0 ? 2000 + random.nextInt(3000) : random.nextInt(1000));
-                send(producers.get("orders"), "orders", customer, entry(time, "order", random.nextInt(30)), "");
+                int item = random.nextInt(30);
+                for (int i = 0; i < (bursting && turn % 10 == 0 ? 5 : 1); i++) {
+                    send(producers.get("orders"), "orders", customer, entry(time + i, "order", item), "");
+                }
                 if (turn % 2 == 0) {
                     send(
                             producers.get("payments"),
