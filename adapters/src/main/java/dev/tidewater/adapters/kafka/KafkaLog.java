@@ -196,6 +196,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        io.submitAfterStep(() -> offsets.confirmEnd(partition, io.onLoop(then)));
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.idleExtent(partition, partitions, io.onLoop(then)));
     }
@@ -289,6 +294,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void findStampLimit(String topic, Consumer<Result<Long>> then) {
         io.submit(() -> guards.findLimit(topic, io.onLoop(then)));
+    }
+
+    @Override
+    public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        io.submit(() -> probes.askWhetherAnnounced(partition, routes.watching(io.onLoop(then))));
     }
 
     @Override

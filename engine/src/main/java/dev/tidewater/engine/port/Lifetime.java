@@ -68,6 +68,11 @@ public final class Lifetime {
         }
 
         @Override
+        public long phaseNanos(long periodNanos) {
+            return outer.loop().phaseNanos(periodNanos);
+        }
+
+        @Override
         public boolean hasIdleCore() {
             return outer.loop().hasIdleCore();
         }
@@ -222,6 +227,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+            outer.log().confirmEnd(partition, whileAlive(then));
+        }
+
+        @Override
         public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
             outer.log().idleExtent(partition, partitions, whileAlive(then));
         }
@@ -279,6 +289,11 @@ public final class Lifetime {
         @Override
         public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
             outer.log().estimateEnd(partition, whileAlive(then));
+        }
+
+        @Override
+        public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+            outer.log().isAnnounced(partition, whileAlive(then));
         }
 
         @Override
