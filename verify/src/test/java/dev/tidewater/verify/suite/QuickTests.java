@@ -20,7 +20,9 @@ final class QuickTests {
             "dev.tidewater.examples.nexmark.NexmarkTest",
             "dev.tidewater.examples.orders.OrdersTest",
             "dev.tidewater.node.drill.WarmUpTest",
+            "dev.tidewater.testkit.MixedTimerKeysTest",
             "dev.tidewater.testkit.StateModelTest",
+            "dev.tidewater.testkit.flow.RandomChainsTest",
             "dev.tidewater.testkit.flow.JoinsTest");
 
     private QuickTests() {}
