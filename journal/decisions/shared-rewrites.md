@@ -22,7 +22,10 @@ The controller runs the same code while nobody helps. Only its own failures refu
 ## Measured
 Imported metering state went from 5 partitions to 8, on an S3 that answers in 30 to 80 ms. The time is from the controller's log, between the start of the rewrite and the job's creation.
 
-Two workers shared four cores with the S3 server, the broker and the controller. They took 62 s for 1.9 GB, in one run. 10 GB a worker was not run.
+Two workers shared four cores with the S3 server, the broker and the controller. They took 62 s for 1.9 GB, in one run. That is 31 MB/s, and no faster than the controller had been on a local store.
+The gain must come from more machines, and that has not been measured.
+
+In a run with 136 MiB, one of two workers was killed while it wrote. The other took its two pieces, and the job started with 136 MiB. Its contents were not compared; `SharedRewriteTest` does that in the simulator.
 
 ## A wrong guess
 The first scripted tests of dying workers passed without any fault having struck, since the simulated rewrite was over before they began. Two others failed for that reason, which gave it away. They now assert that no file has been written yet.
