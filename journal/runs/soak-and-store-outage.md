@@ -21,3 +21,6 @@ The second had 4,000 events/s, and **failed** within minutes with false alarms o
 | A worker was fenced since it was denied the processor 71% of the time. | On crowded cores that figure grows with a backlog. All three had been behind, and it was the last to catch up. | It must also be twice as bad as its peers have been since it was last well. |
 
 A lone backlog on crowded cores can still look like a slow machine.
+
+The third attempt had both fixes: `soak 59m --rate 4000 --meters 2000 --bills-per-second 100`. The job ran for 63 minutes, and grew and shrank 47 times during billing runs.
+**No worker was blamed or fenced, but for those that a shrink had released, and all 14,454,662 answers were right.** Its longest wait was 18.9 s, so it shows nothing about latency.
