@@ -32,6 +32,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [A failover with the working set in the store](decisions/failover-from-the-store.md)
 - [Large keys](decisions/large-keys.md)
 - [Checking a restore](decisions/checking-a-restore.md)
+- [Workers rewrite a savepoint for other partitions](decisions/shared-rewrites.md)
 - [Incremental savepoints](decisions/incremental-savepoints.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
 - [Small files, purged where the dead bytes are](decisions/small-files.md)
@@ -93,6 +94,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Moves in turns](decisions/moves-in-turns.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md), and [its cost at a steady rate](decisions/cost-at-a-steady-rate.md)
+- [Why the first version was cheaper, and storing results once](decisions/cost-against-the-first-version.md); [the brokers' CPU](decisions/broker-cpu.md); [a cache that is a tenth of the state](decisions/small-caches.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
@@ -129,7 +131,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
 - [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
-- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), [a third](runs/third-reading-after-f82a90be.md) and [a fourth](runs/fourth-reading-after-f82a90be.md)
+- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), [a third](runs/third-reading-after-f82a90be.md), [a fourth](runs/fourth-reading-after-f82a90be.md) and [a fifth](runs/fifth-reading-after-f82a90be.md)
 
 ## Bugs
 One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).
