@@ -32,6 +32,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [A failover with the working set in the store](decisions/failover-from-the-store.md)
 - [Large keys](decisions/large-keys.md)
 - [Checking a restore](decisions/checking-a-restore.md)
+- [Workers rewrite a savepoint for other partitions](decisions/shared-rewrites.md)
 - [Incremental savepoints](decisions/incremental-savepoints.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
 - [Small files, purged where the dead bytes are](decisions/small-files.md)
@@ -51,6 +52,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
 - [A job follows its input to more partitions, and its keys stay where they are](decisions/growing-inputs.md)
+- [What an event costs after a growth: gates, families and the switch](decisions/cost-after-a-growth.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
 - [A broadcast table is confirmed after each read of the input](decisions/broadcast-tables.md)
@@ -90,7 +92,9 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [What a miss costs the events around it](decisions/around-a-miss.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Moves in turns](decisions/moves-in-turns.md)
+- [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md), and [its cost at a steady rate](decisions/cost-at-a-steady-rate.md)
+- [Why the first version was cheaper, and storing results once](decisions/cost-against-the-first-version.md); [the brokers' CPU](decisions/broker-cpu.md); [a cache that is a tenth of the state](decisions/small-caches.md)
 
 ## Operating
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
@@ -120,13 +124,14 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [Trims of a topic between stages, on real processes](runs/trims-between-stages.md)
 - [The long runs](runs/long-runs.md), [running the tests](decisions/running-the-tests.md), and [recovering on two cores](decisions/two-cores.md)
+- [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
 - [What grows with the fleet](decisions/scale.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
 - [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
-- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), [a third](runs/third-reading-after-f82a90be.md) and [a fourth](runs/fourth-reading-after-f82a90be.md)
+- [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), [a third](runs/third-reading-after-f82a90be.md), [a fourth](runs/fourth-reading-after-f82a90be.md) and [a fifth](runs/fifth-reading-after-f82a90be.md)
 
 ## Bugs
 One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is the worst. See also [the runs of the promise check](runs/promise-checks.md) and [what the fixes cost](runs/cost-of-the-fixes.md).
@@ -171,6 +176,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [GR1](bugs/bug-GR1-sound-records-of-a-brief-number.md). Sound records were rejected if their number of partitions had lasted only a moment
 - [GR2](bugs/bug-GR2-stray-counted-after-a-growth.md). After a growth, some misplaced records were counted
 - [GR3](bugs/bug-GR3-stale-row-of-a-growing-table.md). A join gave outdated rows until it noticed that its table had gained partitions
+- [GR5](bugs/bug-GR5-open-gate-after-a-rewind.md). After a growth, a range that read its input again could take a key's later record first
 - [K28](bugs/bug-K28-growth-known-to-one-broker.md). A watermark could pass the first records of a new partition that only one broker had
 - [F4](bugs/bug-F4-release-behind-output.md). A rescale fenced every healthy worker that had a record waiting for an offline output
 - [K12](bugs/bug-K12-lost-journal-tail.md). The lost tail of a dead worker's journal doubled results
@@ -234,6 +240,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [D4](bugs/bug-D4-give-up-left-in-a-script.md). A `--give-up` that was left in a script gave up a broker that had come back
 - [E12](bugs/bug-E12-idle-behind-slow-writes.md). A partition passes for idle while its events wait behind slow writes
 - [E2](bugs/bug-E2-trial-that-never-ends.md). A slow worker with new code could not join a busy job
+- [GR4](bugs/bug-GR4-trial-that-waits-for-a-trimmed-span.md). A change of the graph began over a minute late
 - [E4](bugs/bug-E4-deposed-broker-makes-a-producer-repeat.md). A deposed broker made an idempotent producer write a batch twice
 - [E7](bugs/bug-E7-replace-journal-drops-receipts.md). After `replace-journal`, an output's loss of earlier results goes unseen
 - [E8](bugs/bug-E8-partial-old-file-is-overwritten.md). An old file with only part of a range is overwritten from a damaged store
@@ -457,6 +464,8 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [ST1](bugs/bug-ST1-offsets-from-a-spreadsheet.md). A spreadsheet's offsets were misread
 - [ST2](bugs/bug-ST2-wrong-counts-on-a-mirror.md). Two ways to wrong counts on a mirror
 - [ST3](bugs/bug-ST3-settings-that-kafka-never-got.md). Settings of `--kafka-config` that had no effect
+- [SK1](bugs/bug-SK1-misplaced-record-waits-for-a-silent-broker.md). A misplaced record holds up its range while an unrelated broker is silent
+- [SK3](bugs/bug-SK3-sound-record-rejected-on-the-word-of-laggards.md). A sound record could be rejected when only one broker knew of a growth
 
 **Open**
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
@@ -464,7 +473,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and at 2 TB
 - [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
-- [SK1](bugs/bug-SK1-misplaced-record-waits-for-a-silent-broker.md). A misplaced record holds up its range while an unrelated broker is silent
 - [SK2](bugs/bug-SK2-machine-that-stays-off-after-two-elections.md). After two elections, the failover of a machine that stays off waits though nothing was lost
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K68](bugs/bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has

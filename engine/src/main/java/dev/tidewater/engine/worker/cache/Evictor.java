@@ -35,6 +35,11 @@ final class Evictor {
     private long unflushedBytesPassed;
     private boolean isHandKeyUnflushed;
 
+    /** The same for what waiting calls hold. */
+    private long bytesInUse;
+
+    private long bytesInUsePassed;
+
     private boolean sparesWrites;
 
     /** In this round of the hand. */
@@ -115,6 +120,8 @@ final class Evictor {
             if (hand == 0) {
                 walking.endRound();
                 sparedBytes = 0;
+                bytesInUse = bytesInUsePassed;
+                bytesInUsePassed = 0;
                 unflushedBytes = unflushedBytesPassed;
                 unflushedBytesPassed = 0;
                 return true;
@@ -133,6 +140,8 @@ final class Evictor {
         if (page.writtenIn > snapshotThrough) {
             unflushedBytesPassed += page.footprint() + (isHandKeyUnflushed ? 0 : key.footprint());
             isHandKeyUnflushed = true;
+        } else if (page.pins > 0) {
+            bytesInUsePassed += page.footprint();
         }
         sweep(key, page);
         return true;
@@ -142,7 +151,7 @@ final class Evictor {
         int writtenBytes = FlatPages.bytesWrittenAfter(flat, snapshotThrough);
         unflushedBytesPassed += writtenBytes > 0 ? writtenBytes + key.footprint() : 0;
         int idleBytes = FlatPages.idleBytesIfSpared(flat, snapshotThrough);
-        if (idleBytes == 0 || (idleBytes != FlatPages.UNKNOWN && walking.spare(key, idleBytes))) {
+        if (idleBytes == 0 || (idleBytes != FlatPages.UNKNOWN && walking.spare(key, idleBytes, roomAhead()))) {
             key.idleRounds = FlatPages.clearUsedLately(flat) ? 0 : key.idleRounds;
             return;
         }
@@ -174,7 +183,7 @@ final class Evictor {
         }
         boolean isTooLong = aheadBytes > 0 && page.cells.length > aheadBytes + MIN_CUT_BYTES;
         page.wasSpared = (aheadBytes > 0 || WalkingKeys.isAtWorkIn(key, page))
-                && walking.spare(key, CachedPage.flatBytes(isTooLong ? aheadBytes : page.cells.length));
+                && walking.spare(key, CachedPage.flatBytes(isTooLong ? aheadBytes : page.cells.length), roomAhead());
         if ((isTooLong || !page.wasSpared) && mayEvict(key, page)) {
             share.account(-key.remove(page));
             if (page.wasSpared) {
@@ -193,11 +202,21 @@ final class Evictor {
         }
         key.packedLately = false;
         WalkingKeys.onPassed(key);
+        bytesInUsePassed += key.isRetained() && !isHandKeyUnflushed ? key.footprint() : 0;
         if (key.isUnused()) {
             key.flatten();
             share.account(-key.footprint());
             table.removeAt(hand);
         }
+    }
+
+    /**
+     * Pages ahead give way twice as fast as writes and calls grow beyond a quarter of the cache. Otherwise nothing would be left for pages
+     * that come and go, and the hand would race round and evict each load before its call had read it.
+     */
+    private long roomAhead() {
+        long excessBytes = Math.max(0, unflushedBytes + bytesInUse - share.usedBytes() / 4);
+        return share.usedBytes() * 3 / 4 - 2 * excessBytes;
     }
 
     private boolean mayEvict(CachedKey key, CachedPage page) {

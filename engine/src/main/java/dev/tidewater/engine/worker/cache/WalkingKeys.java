@@ -12,8 +12,6 @@ final class WalkingKeys {
     /** A key that has not been used in so many rounds is spared nothing, since it may have stopped for good. */
     private static final int IDLE_ROUNDS = 256;
 
-    private static final double MAX_SHARE_OF_CACHE = 0.75;
-
     /** The read-ahead at one place may take about this part of what the cache has for each key. */
     private static final int ROWS_PER_KEY = 7;
 
@@ -65,9 +63,9 @@ final class WalkingKeys {
         return key.walks && !isStretch && key.pages().hasRecentCellIn(page);
     }
 
-    /** Returns whether a key may keep so much more, and then counts it. */
-    boolean spare(CachedKey key, int bytes) {
-        boolean isSpared = key.idleRounds < IDLE_ROUNDS && sparedBytes + bytes < MAX_SHARE_OF_CACHE * share.usedBytes();
+    /** Returns whether a key may keep so much more of the room that all share, and then counts it. */
+    boolean spare(CachedKey key, int bytes, long roomBytes) {
+        boolean isSpared = key.idleRounds < IDLE_ROUNDS && sparedBytes + bytes < roomBytes;
         sparedBytes += isSpared ? bytes : 0;
         return isSpared;
     }

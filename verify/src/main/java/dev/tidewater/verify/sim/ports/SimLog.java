@@ -201,6 +201,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        extent(partition, result -> then.accept(result.map(Extent::end)));
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         callConfirmed(
                 partition,
@@ -252,6 +257,11 @@ public final class SimLog implements Log {
             int count = kafka.countPartitions(topic);
             answer.accept(count == 0 ? noSuchTopic(topic) : Result.ok(new TopicInfo(kafka.idOf(topic), count)));
         });
+    }
+
+    @Override
+    public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        exists(partition, then);
     }
 
     @Override
