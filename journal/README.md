@@ -459,6 +459,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [O3](bugs/bug-O3-deposed-when-kafka-turns-slow.md). A sound leader was deposed when Kafka turned slow
 - [FL1](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). A backlog of a few seconds can move a quarter of a large job's state
 - [FL2](bugs/bug-FL2-slow-links-fence-many-workers.md). When many links to the brokers are slow, workers are fenced in vain
+- [FL3](bugs/bug-FL3-failovers-read-every-output.md). A slow store made failovers read every output partition
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
 - [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
 - [ST1](bugs/bug-ST1-offsets-from-a-spreadsheet.md). A spreadsheet's offsets were misread
@@ -474,5 +475,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
 - [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
 - [SK2](bugs/bug-SK2-machine-that-stays-off-after-two-elections.md). After two elections, the failover of a machine that stays off waits though nothing was lost
+- [FL4](bugs/bug-FL4-each-failover-reads-the-outputs-again.md). Each failover after an election reads the outputs' last minutes again
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K68](bugs/bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has

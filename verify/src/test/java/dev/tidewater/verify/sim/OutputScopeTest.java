@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -12,6 +14,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Weather;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,7 +26,12 @@ import org.junit.jupiter.api.Test;
 class OutputScopeTest extends StagedCounts {
     private static final int PARTITIONS = 4;
 
+    /** A search that reads from this offset on, unless the broker remembers the producer. */
+    private record Search(int partition, long offset) {}
+
     private final Set<Partition> asked = new HashSet<>();
+    private final List<Search> searches = new ArrayList<>();
+    private final HeldListings listings = new HeldListings(".scattered.");
 
     OutputScopeTest() {
         super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
@@ -34,9 +42,14 @@ class OutputScopeTest extends StagedCounts {
     @BeforeEach
     void start() {
         Trace.silence();
-        cluster.tap((_, ports) -> LogTap.around(ports, (method, arguments) -> {
+        cluster.tap((_, ports) -> LogTap.around(listings.around(ports), (method, arguments) -> {
             if (method.equals("traceProducer") || method.equals("fenceProducer")) {
                 asked.add(((Partition) arguments[0]).withoutId());
+            }
+            if (method.equals("traceProducer")
+                    && arguments[2] instanceof Position floor
+                    && !floor.equals(Position.END)) {
+                searches.add(new Search(((Partition) arguments[0]).index(), floor.offset()));
             }
             return true;
         }));
@@ -67,6 +80,89 @@ class OutputScopeTest extends StagedCounts {
         assertThat(asked)
                 .containsExactlyInAnyOrder(
                         new Partition(COUNTS.topic(), own), new Partition(COUNTS.topic(), own + PARTITIONS));
+    }
+
+    @Test
+    void aStoreThatIsSlowForAFewTimeoutsWidensNoScope() {
+        listings.hold();
+        killAtAnElection(0);
+        pass(5);
+
+        listings.answerOldest();
+        pass(20);
+
+        assertAskedOnlyTheScopesOf(0);
+    }
+
+    @Test
+    void aStoreThatFailsForAFewTimeoutsWidensNoScope() {
+        Runnable mendTheStore = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        killAtAnElection(0);
+        pass(5);
+
+        mendTheStore.run();
+        pass(20);
+
+        assertAskedOnlyTheScopesOf(0);
+    }
+
+    @Test
+    void allFailoversThatBeginDuringOneListingShareTheNext() {
+        listings.hold();
+        killAtAnElection(0, 1, 2);
+
+        listings.answerOldest();
+        pass(1);
+        listings.answerOldest();
+        pass(1);
+
+        assertThat(listings.count()).isEqualTo(2);
+        assertAskedOnlyTheScopesOf(0, 1, 2);
+    }
+
+    @Test
+    void aListingDoesNotServeATermThatWasFencedAfterItBegan() {
+        listings.hold();
+        killAtAnElection(0);
+        // This one could have left a note that the first listing lacks.
+        killAtAnElection(1);
+
+        listings.answerOldest();
+        pass(1);
+        assertAskedOnlyTheScopesOf(0);
+
+        listings.answerOldest();
+        pass(1);
+        assertAskedOnlyTheScopesOf(0, 1);
+    }
+
+    @Test
+    void aSearchWhereTheTermNeverWroteSkipsWhatWasThereAtItsLastSurvey() {
+        emit(3, 7);
+        emit(3, 7);
+        pass(20);
+        searches.clear();
+
+        killAtAnElection(0);
+
+        assertThat(searches).filteredOn(search -> search.partition() == 7).containsExactly(new Search(7, 2));
+    }
+
+    @Test
+    void failoversThatComeTogetherReadAScatteredOutputOnce() {
+        emit(3, 7);
+        searches.clear();
+
+        killAtAnElection(0, 1, 2);
+
+        assertThat(resultsIn(7)).isOne();
+        long reads = searches.stream().filter(new Search(7, 0)::equals).count();
+        KnownBug.expectFailure(
+                "FL4",
+                "read 3 times",
+                () -> assertThat(reads)
+                        .as("another worker's result is read %d times", reads)
+                        .isLessThanOrEqualTo(1));
     }
 
     @Test
@@ -135,6 +231,29 @@ class OutputScopeTest extends StagedCounts {
         emit(2, 3);
 
         assertThat(resultsIn(3)).isOne();
+    }
+
+    /** Kills the owners of these input partitions as every journal changes its leader. */
+    private void killAtAnElection(Integer... inputPartitions) {
+        List<String> owners = operator.status().orElseThrow().workers().stream()
+                .filter(worker -> worker.ranges().stream()
+                        .anyMatch(owned ->
+                                List.of(inputPartitions).contains(owned.range().partition())))
+                .map(worker -> worker.info().id())
+                .toList();
+        cluster.workers().stream()
+                .filter(machine -> owners.contains(machine.workerId()))
+                .forEach(Machine::kill);
+        journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+        pass(3);
+    }
+
+    private void assertAskedOnlyTheScopesOf(int... inputPartitions) {
+        assertThat(asked)
+                .containsExactlyInAnyOrderElementsOf(IntStream.of(inputPartitions)
+                        .flatMap(own -> IntStream.of(own, own + PARTITIONS))
+                        .mapToObj(index -> new Partition(COUNTS.topic(), index))
+                        .toList());
     }
 
     /** Returns where the journals end. */

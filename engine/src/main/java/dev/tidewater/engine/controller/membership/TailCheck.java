@@ -69,7 +69,8 @@ final class TailCheck {
     private boolean done;
     private long doneMillis;
 
-    TailCheck(LeaderContext context, Admission admission, ExcessSearches searches, ScopeFinder scopes, Runnable onDone) {
+    TailCheck(
+            LeaderContext context, Admission admission, ExcessSearches searches, ScopeFinder scopes, Runnable onDone) {
         this.searches = searches;
         this.scopes = scopes;
         this.context = context;

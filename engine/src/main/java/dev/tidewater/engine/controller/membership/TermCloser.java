@@ -58,7 +58,8 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     public record LastHeard(long commits, BooleanSupplier isGone) {}
 
     /** What all of a leader's closers share. */
-    record Shared(OutputRecovery.Budget budget, ExcessSearches searches, ScopeFinder scopes, UnfinishedTerms unfinished) {}
+    record Shared(
+            OutputRecovery.Budget budget, ExcessSearches searches, ScopeFinder scopes, UnfinishedTerms unfinished) {}
 
     /** Each keeps a journal partition to itself, and a worker that keeps dying would add them without end. */
     private static final int MAX_UNFINISHED_TERMS = 1_024;
