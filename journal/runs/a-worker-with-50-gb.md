@@ -15,3 +15,6 @@ The bundled job at `e981afc6`, with 1,050,000 meters and 15,000 events/s on one 
 | warm | a steady p99 of 158 ms, and 218 in the worst second of a quarter hour |
 | 1 → 2 workers | 474 ms in the worst second; 23 GiB landed in 146 s |
 | the first worker is killed with its disk, in the shrink back | A cold spare got all the keys. It handled 2,000 to 3,000 events/s for the two minutes that we watched |
+
+## Second run
+**The question.** The kill came after three minutes of moves, during which no working set is saved. Does a worker that dies in calm fail over any better, and is every answer right at the end?

@@ -136,3 +136,7 @@ The second fleet was never sound. One broker lost half of its processor to its h
 | The 17,089 was one worker whose host or disk took 13 to 28% of its time, with the copy already at its floor | nothing |
 
 The restart came in the middle of the last shrink, as a rehearsal for [the whole fleet](the-fleet-on-separate-machines.md#the-whole-under-faults). The longest wait was 72 s, and the backlog was gone after 140 s.
+
+## Ninth run
+**The question.** The eighth run's fixes were tried on one machine, with a tenth of the state. What does the release add at full size, in each case? Two fleets share the cases again.
+A third has [sick machines](../../bench/sick/README.md), whose waits have been measured only with little state.
