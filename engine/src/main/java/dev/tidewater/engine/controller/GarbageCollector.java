@@ -8,6 +8,7 @@ import dev.tidewater.engine.controller.log.LoggedSavepoint;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.log.UnfinishedTerm;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ScatteredOutputs;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.controller.storage.ReportedFloors;
@@ -21,7 +22,9 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.store.ScatterNotes;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
@@ -257,6 +260,7 @@ final class GarbageCollector {
             roots().map(latest ->
                             Stream.concat(audited.stream(), latest.stream()).toList())
                     .ifPresent(roots -> delete(garbageAmong(listing, roots)));
+            replaceScatterNotes(listing);
         }
     }
 
@@ -269,6 +273,16 @@ final class GarbageCollector {
                 .filter(name -> !live.contains(name)
                         && SstName.parse(name).filter(this::isSettled).isPresent());
         return Stream.concat(runs, ControlCopies.outdatedAmong(names)).toList();
+    }
+
+    /** Each is deleted only once the control log has confirmed that it says the same. */
+    private void replaceScatterNotes(Set<String> listing) {
+        String instance = state.layout().instance();
+        List<String> notes = ScatterNotes.among(listing, instance);
+        List<String> outputs =
+                state.layout().outputs().stream().map(JobTopology.Topic::name).toList();
+        ScatterNotes.topicsOf(notes, instance, outputs).forEach(topic -> ScatteredOutputs.log(context, topic));
+        delete(notes);
     }
 
     /** Whether its writer can no longer add it to a lineage. */

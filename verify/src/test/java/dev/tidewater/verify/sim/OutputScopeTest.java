@@ -83,6 +83,21 @@ class OutputScopeTest extends StagedCounts {
     }
 
     @Test
+    void aNoteIsLoggedAndDeletedEvenIfItsWorkerHasDied() {
+        var _ = stopTheControllers();
+        emit(0, 1);
+        assertThat(cluster.store().names()).anyMatch(name -> name.contains(".scattered."));
+        cluster.workers().forEach(Machine::kill);
+        cluster.machines().forEach(cluster::boot);
+        pass(90);
+
+        assertThat(cluster.store().names()).noneMatch(name -> name.contains(".scattered."));
+        asked.clear();
+        killAtAnElection(2);
+        assertAskedOnlyTheScopesOf(0, 1, 2, 3);
+    }
+
+    @Test
     void aStoreThatIsSlowForAFewTimeoutsWidensNoScope() {
         listings.hold();
         killAtAnElection(0);

@@ -3,9 +3,11 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -13,6 +15,7 @@ import dev.tidewater.verify.sim.world.Weather;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +50,20 @@ class RestartsTest extends StagedJob {
             cluster.boot(worker);
             world.timeline().runFor(secondsBetweenWorkers * Timeline.SECONDS);
         }
+
+        assertAllAreHomeAndCopiedNothing(cluster.workers());
+        assertThat(status().plan().number()).isEqualTo(firstPlan + 1);
+    }
+
+    @Test
+    void itWaitsWhileMostWorkersAreHeldUpByTheirOwnFailovers() {
+        cluster.machines().forEach(Machine::kill);
+        List<Runnable> thaws = IntStream.range(1, cluster.workers().size())
+                .mapToObj(index -> cluster.kafka().stalls().freeze(new Partition(Cluster.TOPICS.journal(), index)))
+                .toList();
+        cluster.machines().forEach(cluster::boot);
+        world.timeline().runFor(30 * Timeline.SECONDS);
+        thaws.forEach(Runnable::run);
 
         assertAllAreHomeAndCopiedNothing(cluster.workers());
         assertThat(status().plan().number()).isEqualTo(firstPlan + 1);

@@ -75,7 +75,8 @@ final class Restarts {
     /** The workers to start a job on that has no active one. There are none while it is better to wait for more. */
     List<Term> toStartOn(int room) {
         List<Term> here = candidates.fill(List.of(), Integer.MAX_VALUE, List.of(Role.SPARE, Role.LEAVING));
-        boolean isOverdue = arrivals.isComplete(Set.copyOf(here), false, context.nanos());
+        boolean areMostHeldUp = admissions.waitingIds().size() > here.size();
+        boolean isOverdue = arrivals.isComplete(Set.copyOf(here), areMostHeldUp, context.nanos());
         if (here.isEmpty() || (here.size() < room && !admissions.isQuiet())) {
             return List.of();
         }

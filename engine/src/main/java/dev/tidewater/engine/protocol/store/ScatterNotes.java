@@ -6,6 +6,7 @@ import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.storage.savepoint.OneFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -22,7 +23,16 @@ public final class ScatterNotes {
 
     /** Those of the topics that may have a note. */
     public static List<String> find(ObjectStore store, String instance, List<String> topics) throws IOException {
-        List<String> notes = store.list(prefixOf(instance));
+        return topicsOf(store.list(prefixOf(instance)), instance, topics);
+    }
+
+    public static List<String> among(Collection<String> names, String instance) {
+        return names.stream()
+                .filter(name -> name.startsWith(prefixOf(instance)))
+                .toList();
+    }
+
+    public static List<String> topicsOf(List<String> notes, String instance, List<String> topics) {
         return topics.stream()
                 .filter(topic -> notes.stream().anyMatch(note -> note.startsWith(prefixOf(instance, topic))))
                 .toList();
