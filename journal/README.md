@@ -460,6 +460,7 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [FL1](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md). A backlog of a few seconds can move a quarter of a large job's state
 - [FL2](bugs/bug-FL2-slow-links-fence-many-workers.md). When many links to the brokers are slow, workers are fenced in vain
 - [FL3](bugs/bug-FL3-failovers-read-every-output.md). A slow store made failovers read every output partition
+- [FL5](bugs/bug-FL5-restart-planned-too-soon.md). A whole restart made its plan while most workers were still waiting to join
 - [O4](bugs/bug-O4-held-results-count-as-in-doubt.md). Results that were only held back counted as in doubt
 - [P2](bugs/bug-P2-pool-of-a-longer-name.md). A savepoint relied on the files of a job with a longer name
 - [ST1](bugs/bug-ST1-offsets-from-a-spreadsheet.md). A spreadsheet's offsets were misread

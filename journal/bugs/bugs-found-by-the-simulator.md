@@ -165,3 +165,6 @@ took that for a refusal of the job's code. It now excuses that one reason, and o
 ## A detach that never ended, at `efcf9588`
 In `STOPPED_LEDGER` seeds 8, 29, 35 and 52, and `SAVED_ALARMS` seed 2, a job never let go of its savepoint. An incremental savepoint keeps its working sets,
 and a detach rewrote only values and entries. It now drops those working sets, as it does one that the store has lost.
+
+**Notes that nobody deleted** (`LEDGER` seeds 223, 805, 1242, 1482, 1633, 1692 and 1777 at `ba628ac8`). A worker with no controller leaves a note in the store before it widens its scope, and those notes stayed for good.
+The collector now logs what each says, and then deletes it. `OutputScopeTest.aNoteIsLoggedAndDeletedEvenIfItsWorkerHasDied` holds that.

@@ -42,7 +42,7 @@ while the frozen cache still answers others, since that cache may have the only 
 
 ## Recent changes
 Until some epoch has saved a range's inherited spans, every later epoch inherits them too. Each fetched them from the start, even from its own worker, and went on fetching and folding them after it was frozen.
-An epoch now begins with what its worker has of them, and a frozen one asks for more only if a read needs them. An answer to the worker itself is no longer compressed.
+An epoch now begins with what its worker has of them, and a frozen one asks for more only if a read needs them. Not compressing an answer to the worker itself was built too, and taken back: it was a special case with no measured gain.
 
 That is less work, but **we could not show that events feel it**. These are the worst seconds' p99 in ms, with the plain job and one core a worker on a crowded machine. Every answer was right.
 

@@ -77,7 +77,7 @@ the two mechanisms that react to slowness were tuned on fleets in which it is ra
 **The question.** FL1, FL2, the return of many workers and the slow start have been mended in the simulator. Do those fixes hold where a move takes minutes?
 A tenth is the smallest fleet in which a third of the workers can fail while several others are slow. It also rehearses the changes to the benchmark before the whole is run again.
 
-The bundled job at `2d4cf189`, with default settings. **All 258,737,830 answers of both loaders were right.** [The manual](../../docs/scale.md#a-tenth-of-the-fleet-with-faults) has the figures.
+The bundled job at `2d4cf189`, with default settings. **All 258,737,830 answers of both loaders were right.** The steady p99 was 203 ms. Two controls added 102 and 427 ms, the grow 138 and the shrink 320.
 
 | | at `0be9cb75` | now |
 | --- | --- | --- |
@@ -96,7 +96,8 @@ It landed 38 s later. The workers had copied 12.7 of 194 GB, which is 6.5% again
 **The question.** The first run had no clean control, needed `--leave-hot-ranges`, and left a stall of 9.7 s unexplained. A tenth now keeps the promise. Does the whole, where some machine is always slow?
 If not, workers now log the cause of each long wait.
 
-One round at `2543fb3b`, for about 520 core-hours. [The manual](../../docs/scale.md#the-whole-fleet) has its figures, and [a table](the-fleet-again-seconds.csv) each second. All sixteen loaders finished.
+One round at `2543fb3b`, for about 520 core-hours. [A table](the-fleet-again-seconds.csv) and [a chart](charts/second-fleet.svg) have each second. All 2,023,364,888 answers of the sixteen loaders were right.
+The steady p99 was 339 ms. The control added 301 ms, the grow 91 and the shrink 505. The grow landed after 204 s with a longest wait of 4.0 s, and the shrink after 144 s with 1.7.
 That build read journals 4 MB at a time in a failover, which was later taken back. We ended after one round, and left the faults for a later run.
 
 | | first run | this run |
@@ -119,3 +120,20 @@ Many things changed between the two, and so did the machines. The loaders now al
 **The question.** A tenth came through a move with faults and the loss of a third of its machines, and no restart has been timed under load at either size. At 320 workers a third is over a hundred failovers at once,
 with eight brokers' elections and 600 GB from the store. Is every answer right then, and do results flow within 10 s of Kafka's return, and within 60 s after everything restarts?
 A round without faults comes first, since the import is most of the cost, and moves have changed.
+
+One run at `9bbf4a07`, for about 760 core-hours. [The manual](../../docs/scale.md#the-whole-fleet) has its figures, and [a table](the-fleet-under-faults-seconds.csv) each second.
+
+| what happened | what it showed |
+| --- | --- |
+| In the steady minute one broker had half of its processor. We stopped it, and started it again after the shrink | |
+| In the control two other brokers were slow for 80 s, and the longest wait was 27 s | Nobody was fenced for it, so [FL2's](../bugs/bug-FL2-slow-links-fence-many-workers.md) fix held. Three workers were replaced in those seconds for their stolen processors |
+| The grow landed after 121 s, where it had taken 204 | A new owner now [copies from all its old owners at once](../decisions/steering-a-copy.md). Other things changed too |
+| 20 s into the second grow, ten old owners and the leader were killed, and ten more cut off | The standby led within a second. The worst second's p99 was 4.6 s. The ten came back as spares, and got their share when the grow had landed |
+| 109 workers and 8 brokers were killed for 20 s | 62 failovers ended within 20 s. 31 were still blocked after two minutes: [FL3](../bugs/bug-FL3-failovers-read-every-output.md), which a fix of that same day had brought in |
+| We restarted the leader, thinking that a quiet store would now answer in time | Only 8 more ended. We then built `09ab2135` and restarted both controllers on it. The rest ended, and the backlog was gone about a minute later |
+| Every process but the stores' and the loaders' was killed for 3 s | Kafka was back after 15 s. The first leader lost its place after 15 s, and we do not know why. The second needed 45 s to close 330 terms, and made its plan before that: [FL5](../bugs/bug-FL5-restart-planned-too-soon.md) |
+
+The load was ended 205 s after the restart, when most but not all of the backlog was gone. One store's machine was lost during the last checks, and its pair carried on.
+
+**Wrong guesses.** We had prepared for the number of plans and for patience with silent workers, and simulated both at 320 workers. Neither was the trouble.
+In both disasters the time went into the controller's search for results of lost commits, which costs nothing in the simulator, since its outputs are short.

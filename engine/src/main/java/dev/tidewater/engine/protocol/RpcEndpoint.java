@@ -251,9 +251,7 @@ public final class RpcEndpoint implements Network.Listener {
             case Response.Value(ReadAnswer answer) when answer.bytes() > ReadAnswer.SMALL_BYTES -> Lane.BULK;
             default -> Lane.URGENT;
         };
-        boolean compresses = call.request() instanceof Request.OfSource
-                && compressing != null
-                && !call.caller().equals(address());
+        boolean compresses = call.request() instanceof Request.OfSource && compressing != null;
         perform(
                 kindOfTask(call.request(), response),
                 () -> replies.encode(call.id(), response, compresses),
