@@ -17,3 +17,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Not tried by those testers**
 - Protobuf, generated Avro classes, SASL, several S3 endpoints and sharded imports.
 - `retry-record`, `resume-output`, `accept-loss` and `accept-store`.
+
+**Seen in runs on separate machines**
+- With eight S3 servers, the five workers of a restore all read from one or two of them at a time, and their copy took three times as long as with ten servers. It happened in both fleets of that size.
+- After a restart of 330 workers, the first leading controller lost its place within 15 s.
