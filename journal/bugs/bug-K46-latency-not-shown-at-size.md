@@ -1,6 +1,6 @@
 # K46. The promise of 500 ms was missed in recorded runs, and at 2 TB
 
-**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99: earlier builds added a median of 773 ms in one set of runs and 1,197 ms at worst with 10 GB a worker, and 1,098 ms when orders overtook each other, and [the one run with 2 TB](../runs/the-fleet-on-separate-machines.md#under-load) added 4.5 s in its grow. Leave cores and bandwidth to spare, let one rescale end before the next, and measure your own job at its size.
+**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99. On two-core workers [a shrink has added up to 3.3 s](../../docs/benchmarks.md#rescales), when a worker was short of processor time or in a billing run. A grow stays nearer to the limit. Leave cores and bandwidth to spare, and measure your own job at its size.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -12,8 +12,8 @@ The figures are of the metering job. A burst of timers, or a job with several st
 It is not known to be one thing. The worst run at 10 GB coincided with a stall of the network, but not every miss has been explained.
 
 ## Fix
-Nothing has been tried, because no miss has been reproduced without a fault. On one quiet machine, commit 6bfbb9f kept the promise under five uneven loads, with about 1 GB a worker.
-[Later builds](../runs/hard-moves-on-separate-machines.md) keep it at 10 GB on the public load. The next step is to find why a few ranges stood still in the grow at 2 TB.
+[Nine runs on separate machines](../runs/hard-moves-on-separate-machines.md) found and mended many causes, and [the latest run with 2 TB](../../docs/scale.md) kept the limit.
+What is left comes in the first seconds of a move, on a worker that has its own load as well as the misses of its new ranges. The next step is to compare shrinks with and without turns, on the same machines.
 
 ## Test
 There is none, and no test in CI can show it. The misses needed separate machines with 10 GB a worker, and came only in some runs. CI shares one machine among several tests,

@@ -18,3 +18,8 @@ The bundled job at `e981afc6`, with 1,050,000 meters and 15,000 events/s on one 
 
 ## Second run
 **The question.** The kill came after three minutes of moves, during which no working set is saved. Does a worker that dies in calm fail over any better, and is every answer right at the end?
+
+The same sizes at `ba815989`, with the large heap from the start and no aged day. [The manual](../../docs/scale.md#five-times-the-state) has the figures. The broker waited for its host for 38% of the time, and the loader's host withheld 59%.
+
+The kill came 80 s after the shrink. This time 33 of the 40 ranges filled their caches from a saved working set, within 9 s. The spare still handled only 6,000 to 10,000 events/s for its first 100 s, while it copied 23 GB.
+That is three times the first run's rate. [Small reads of the store](../decisions/reading-the-store.md) had also become cheaper, so we cannot say which helped. We did not find what the remaining misses were for.

@@ -98,7 +98,7 @@ So at this size the hard traffic overloads a two-core worker even with no rescal
 | After 17 minutes of bursts, the next quarter hour made every key on every worker miss twice, which is the 46,039. The orders began before all had settled | Pages that are used once [no longer evict the read-ahead](../decisions/around-a-miss.md) |
 
 ## Seventh run
-The public load in three rounds on one job, at `2d4cf189` and with no profiler. [The README](../../README.md#speed) has the medians. **All 85,123,667 answers were right.**
+The public load in three rounds on one job, at `2d4cf189` and with no profiler. **All 85,123,667 answers were right.**
 The loader's host withheld 30% of the time that it wanted, and one broker waited for its host or disk for 29% of the time. Only the printed summary was kept.
 
 | round | no rescale | the relay then | grow | the relay then | shrink | the relay then |
@@ -140,3 +140,22 @@ The restart came in the middle of the last shrink, as a rehearsal for [the whole
 ## Ninth run
 **The question.** The eighth run's fixes were tried on one machine, with a tenth of the state. What does the release add at full size, in each case? Two fleets share the cases again.
 A third has [sick machines](../../bench/sick/README.md), whose waits have been measured only with little state.
+
+The plain job at `ba815989`, with no profiler. [The manual](../../docs/benchmarks.md#rescales) has the figures. Every answer of both fleets was right. Only the printed summaries were kept.
+
+| the public load | no rescale | the relay then | grow | the relay then | shrink | the relay then |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| round 1 | 276 | 240 | 282 | 144 | 362 | 154 |
+| round 2 | 458 | 268 | 887 | 88 | 1,152 | 46 |
+| round 3 | 462 | 684 | 593 | 224 | 3,496 | 160 |
+
+| the second fleet | no rescale | grow | shrink | in the eighth run |
+| --- | ---: | ---: | ---: | --- |
+| orders | 228 | 445 | 347 | 13,820; 10,863; 1,706 |
+| bills | 330 | 610 | 2,234 | 1,235; 2,284; 17,089 |
+| bursts | 222 | 396 | 788 | 7,971; 5,792; 15,294 |
+
+- **No hard case overloads a sound worker any more.** Part of the gain for orders and bursts is the machines', since the eighth run's second fleet was sick.
+- **The public shrink is worse than in the seventh run,** where its median was 422. Both bad seconds came within 6 s of the order, and on one worker. Its engine thread was never idle, ran for 68% of the time, and had about 2,000 misses a second.
+  That machine waited for its host or disk for 7% of the time in the second round, and 20% in the third. We cannot tell whether the build or the machines made the difference. Turns are a suspect, since they have [no gain shown by themselves](../decisions/moves-in-turns.md).
+- The first copy took seven minutes, so there was no time left for `hot` and `herd`.
