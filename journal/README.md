@@ -479,3 +479,6 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [FL4](bugs/bug-FL4-each-failover-reads-the-outputs-again.md). Each failover after an election reads the outputs' last minutes again
 - [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
 - [K68](bugs/bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
+- [RC1](bugs/bug-RC1-checks-that-ask-too-much.md). Two release checks can fail on behaviour that the manual describes
+- [RC2](bugs/bug-RC2-comma-in-a-brokers-path.md). A local broker takes a path with a comma for two
+- [RC3](bugs/bug-RC3-slow-backlog-of-large-records.md). A backlog of large records in one partition took over three minutes

@@ -35,7 +35,8 @@ RUNS
   done
   echo "trials-of-remedies 6 check 0 trials=large-reads,backlog,blocked-output,poison,lost-input"
   for trap in coming-home,slow-machines small-disks,store-outage dead-machines,shared-files; do
-    echo "$trap 7 check 0 $trap"
+    # The name becomes a directory, and Kafka takes a comma in a path for a list.
+    echo "${trap/,/+} 7 check 0 $trap"
   done
   echo "full-disks 5 check_an_import 0 full-disks"
   for trap in lost-files lost-journal lost-control-log stale-brokers old-voter forgotten-after-a-cut \

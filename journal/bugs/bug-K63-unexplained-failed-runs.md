@@ -1,6 +1,6 @@
 # K63. Failed fault runs that have no explanation
 
-**Open.** Rank check, weak check. Ten runs of `tidewater chaos --job shop` caught up too late or did not level off, though none gave a wrong answer. The two that were watched were short of processor time, and the records of most others are gone. Leave a job with several stages cores to spare, and watch the size of its store.
+**Open.** Rank check, weak check. Eleven runs of `tidewater chaos --job shop` caught up too late or did not level off, though none gave a wrong answer. The latest was a release check of 0.2, on eight cores. The last three were short of processor time, and the records of most others are gone. Leave a job with several stages cores to spare, and watch the size of its store.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -45,10 +45,19 @@ Linux's counters for each thread show where the cores went in seed 7201:
 | their other threads | 1.0 |
 
 So the threads that end a backlog got about a tenth of the machine. Each was slow too, since `chaos` gives it only the first-tier compiler and a cache of 1 MiB. Lowering the rate hardly helps, since marks and commits cost the same at any rate.
-In a run of the outside check, three quarters of the batches between stages held only marks. The proof would be the same seeds on more cores, which has not been run.
+In a run of the outside check, three quarters of the batches between stages held only marks. The proof would be the same seeds on more cores, which [only one of them has had](#on-eight-cores).
 
 **A restored job that missed its three minutes** in the outside check, with seed 880301 on `f82a90be`, was probably the same. It must replay all the input since a random savepoint, and that run had 523,843 events.
 Other runs filled its cores, and at the 1,500 events a second that it made, three minutes are enough for 270,000. Its record is gone. The restored jobs of seeds 7313 and 7401 came to rest in 6 and 14 s, but had at most a ninth as much to replay.
+
+### On eight cores
+Seed 8001 of [the release checks of 0.2](../runs/promise-checks.md#the-release-checks-of-02), with `--operations --rate 300`, missed P5 on eight cores of its own. So eight do not end these failures. 26,263 results had not come after 120 s, and the cores were 98% busy with the run during that wait.
+
+Its storm killed every node three times, so the job processed almost nothing for two minutes while the input went on. Of the 120 s, 16 went until the first plan, and 23 until the last blocked output was resumed.
+Three workers then gave the ledger 400 to 830 results a second, with no gap, while 150 orders a second came in. The outputs `latest` and `pairs` trailed, and got most of their results in the 23 s after the limit, when the load had stopped.
+Nothing was stuck, and every answer was right. The three spares warmed up for 80 s of the wait. Their share of the cores was not measured.
+
+The shop job's runs with `--disasters` and with `--tls` passed on eight cores, with new seeds. Seed 7307 passed on eight too, and caught up 10 s after its storm. That supports starvation as its cause, though the build had changed as well. Seed 7201 has not been run on more cores.
 
 ### On two cores
 The README's two commands were run from a fresh clone of `2c11d9d9`, on two cores of a machine whose other cores were full. The demo passed in under three minutes, with the build.

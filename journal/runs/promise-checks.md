@@ -237,6 +237,57 @@ After that build, the change of H22's trims and the refusal of TF4 were taken ou
 | 10601 | `lost-journal` | Passed, with 60,360 events. The journal was deleted three times. |
 | 10602 | `journal-lost-in-a-savepoint` | Passed, with 17,648 events. |
 
+## The release checks of 0.2
+A tester who had written none of the code ran `verify/release-checks.sh 80 0-31` on `b32923dc`, with `MINUTES=30`. Each run had four or eight cores of its own. [The script](../../verify/release-checks.sh) has each run's options.
+Of its 53 runs, **42 passed, 7 failed and 4 were not run**. No result was lost, repeated or wrong in any of them.
+
+| seed | run | verdict |
+| --- | --- | --- |
+| 8001 | `shop-operations` | **Failed** P5: 26,263 results had not come 120 s after the storm, on eight full cores. They all came. That is [K63](../bugs/bug-K63-unexplained-failed-runs.md#on-eight-cores). |
+| 8002 | `shop-disasters` | Passed. |
+| 8003 | `shop-tls` | Passed. |
+| 8004 | `metering-operations` | **Failed** P15: 172 meters lacked results after 120 s behind a slow follower. An output partition took [one batch of 2,143 bytes in 5 s](../bugs/bug-RC1-checks-that-ask-too-much.md#small-batches-behind-a-slow-follower). |
+| 8005 | `trims` | Passed. |
+| 8006 | `trials-of-faults` | Passed. |
+| 8007 | `storms` | Passed. Its p99 was 2.4 s when steady and 10.2 s in the worst second of the grow, so it says nothing for PR8. |
+| 8008 | `changes` | **Failed** PR42 and PR52. The check [started two workers before their new topic existed](../bugs/bug-RC1-checks-that-ask-too-much.md#workers-that-start-before-their-topic-exists), and took [a late status](../bugs/bug-RC1-checks-that-ask-too-much.md#a-late-status-taken-for-a-lost-plan) for a lost plan. |
+| 8009 | `trials-of-upgrades` | Passed. |
+| 8010 | `metering-disasters` | Passed. |
+| 8011 | `metering-tls` | Passed. |
+| 8012 | `earlier-data`, from `f82a90be` | Passed. |
+| 8013 to 8038 | `simulate`, for each of the 26 jobs | All passed, with 40 seeds each. |
+| 8039 | `trials-of-remedies` | **Failed** PR16 and PR41: one range was still behind three minutes after the trial `backlog`. That is [RC3](../bugs/bug-RC3-slow-backlog-of-large-records.md). So its trials `blocked-output`, `poison` and `lost-input` were **not run**. |
+| 8040 | `coming-home,slow-machines` | **Failed** in its set-up, before any job started. The script had put [a comma in the brokers' paths](../bugs/bug-RC2-comma-in-a-brokers-path.md). |
+| 8041 | `small-disks,store-outage` | **Failed** in the same way. |
+| 8042 | `dead-machines,shared-files` | **Failed** in the same way. |
+| 8043 | `full-disks` | Passed. |
+| 8044 | `lost-files` | Passed. |
+| 8045 | `lost-journal` | Passed. |
+| 8046 | `lost-control-log` | Passed. |
+| 8047 | `stale-brokers` | Passed. |
+| 8048 | `old-voter` | Passed. |
+| 8049 | `forgotten-after-a-cut` | Passed. |
+| 8050 | `frozen-through-replace` | **Not run**, for lack of time. The last free cores went to the runs below. |
+| 8051 | `journal-lost-in-a-savepoint` | **Not run**, likewise. |
+| 8052 | `empty-voter` | **Not run**, likewise. |
+| 8053 | `forgotten-producer` | **Not run**, likewise. |
+
+Each job's simulator seeds begin at 1,000 times its number: `LEDGER` 8013, `OUTPUTS` 8014, `STALLS` 8015, `OUTPUT_IDS` 8016, `MAINTENANCE` 8017, `PARTS` 8018, `WHOLE_RECORDS` 8019, `WORKING_SETS` 8020, `TURNS` 8021, `ROLLUPS` 8022, `ALARMS` 8023, `JITTERY_ALARMS` 8024, `REQUESTS` 8025, `POISON` 8026, `HANGS` 8027, `SAVED_LEDGER` 8028, `SAVED_ALARMS` 8029, `STOPPED_LEDGER` 8030, `STOPPED_ALARMS` 8031, `JOINS` 8032, `STOPPED_JOINS` 8033, `GROWING_JOINS` 8034, `GRAPHS` 8035, `TABLES` 8036, `GROWTH` 8037, `INPUTS` 8038.
+
+These were then made by hand, on the same build and on cores of their own.
+
+| seed | run | verdict |
+| --- | --- | --- |
+| 8040 | `coming-home,slow-machines`, in a path with no comma | Passed. |
+| 8041 | `small-disks,store-outage`, likewise | V8041 |
+| 8042 | `dead-machines,shared-files`, likewise | V8042 |
+| 7307 | K63's `chaos --job shop --disasters`, small, on eight cores | Passed. It caught up 10 s after its storm. |
+| 7201 | K63's `chaos --job shop --operations --rate 300` | **Not run**, for lack of time. |
+| 8039 | `trials=backlog` alone, to compare the builds for RC3 | **Failed** PR16 and PR41 in the same way. |
+| 8039, on `f82a90be` | the same, with that commit's check, since today's job does not compile for it | **Failed** PR16 and PR41 in the same way, with 6,492 records left. |
+
+The same tester read the last changes to `ScopeFinder`, `Restarts` and the collection of scatter notes, and found no fault. No test would notice if a note were deleted before the control log had confirmed it.
+
 ## A hundred workers
 `tidewater chaos --seed 10401 --min-workers 60 --max-workers 100 --partitions 128 --duration 100s --patience 4m` ran once, on `d67a7433`, with 101 worker processes on 18 cores. It **passed**, with 178,675 events and every answer checked.
 It had 17 faults, 15 of them during a move, among them the death of a third of the workers and a pause of all. Nine rescales took effect, and the job caught up 46 s after the storm. Many orders timed out, and its state was small, so this says nothing of latency.

@@ -1,0 +1,35 @@
+# RC1. Two release checks can fail on behaviour that the manual describes
+
+**Open.** Rank check, weak check. Two of [the release checks of 0.2](../runs/promise-checks.md#the-release-checks-of-02) failed for three causes. Every result was right in both.
+
+## Small batches behind a slow follower
+`chaos --operations` failed P15 with seed 8004: 172 meters lacked results after 120 s of the drill with a slow follower.
+
+The storm had left the outputs with `max.message.bytes=2143`, which the seed draws from 2,000 to 8,000. A write took about 5 s, and [a partition takes one batch at a time](../../docs/operations.md#slow-brokers-and-quotas).
+The broker's segments show that `usage-0` took a full gzip batch of about 54 records every 5 s, with no gap. That is 10 results a second, while about 165 events a second came to each partition.
+The engine threads were mostly idle, and `status` named the outputs. The job caught up 20 s after the drill.
+
+So this was a real outage, which the drill's goal cannot be met in. The drill asks for the results of all the input that has come, and how much comes depends on whether the slow broker holds up the producers too.
+Its hardest case passed later in the same run, when 200 input records took 15 s to come.
+
+## A late status taken for a lost plan
+The outside check failed PR52 with seed 8008. One status, which was asked for 0.12 s after plan 19 had been answered, showed plan 18. The leader had not changed, every status that was asked for later showed at least plan 19, and the next order got plan 20.
+
+The control log's broker had been paused, and statuses had just taken up to 4 s. While that log is slow, `DurableReplies` answers with the latest status that has become durable, [as the manual says](../../docs/operations.md#slow-brokers-and-quotas).
+The record does not keep a status's problems, so that this one said it was late is inferred. The judge allows for no late status.
+
+## Workers that start before their topic exists
+The same run failed PR42 twice. `Changes.changeGraph` restarts a controller and the spare workers on the new graph at the same moment, and leaves it to that controller to create `tidewater.main.to.audit`.
+Two workers were quicker, and exited with "has no topic tidewater.main.to.audit; create it first". They were started again, and the graph changed.
+
+[The manual's steps](../../docs/changing-the-graph.md#on-other-machines) have the topics first, and `tidewater upgrade` starts its workers with `--await-outputs`. The check does neither. Those steps did not name that option, and now do.
+
+## Design for a fix
+No check has been changed, since a changed check needs a second reader.
+
+- The drill's goal would follow from the limit and the time of a write: each write must bring a full batch until the backlog has gone.
+- The record would keep whether a status says that it is late. Only such a status could show an earlier plan, and only for a few writes.
+- `changeGraph` would give its workers `--await-outputs`.
+
+## Test
+None is marked as expected to fail. The faults are in runs of real processes that take 9 and 16 minutes, and they depend on timing.
