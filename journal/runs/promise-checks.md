@@ -279,8 +279,8 @@ These were then made by hand, on the same build and on cores of their own.
 | seed | run | verdict |
 | --- | --- | --- |
 | 8040 | `coming-home,slow-machines`, in a path with no comma | Passed. |
-| 8041 | `small-disks,store-outage`, likewise | V8041 |
-| 8042 | `dead-machines,shared-files`, likewise | V8042 |
+| 8041 | `small-disks,store-outage`, likewise | Passed. |
+| 8042 | `dead-machines,shared-files`, likewise | **No verdict.** The job had come to rest after both traps and after the loss of every disk. The run was then stopped for lack of time, and its answers were not judged. |
 | 7307 | K63's `chaos --job shop --disasters`, small, on eight cores | Passed. It caught up 10 s after its storm. |
 | 7201 | K63's `chaos --job shop --operations --rate 300` | **Not run**, for lack of time. |
 | 8039 | `trials=backlog` alone, to compare the builds for RC3 | **Failed** PR16 and PR41 in the same way. |
