@@ -2,9 +2,12 @@ package dev.tidewater.engine.wire;
 
 import java.util.Optional;
 
-/** The feature levels that one build of Tidewater can run a job at, both ends included. Level 0 is the formats of commit f82a90be. */
+/**
+ * The feature levels that one build of Tidewater can run a job at, both ends included. Level 0 is the formats of commit f82a90be, and
+ * level 1 those of d85756c7.
+ */
 public record FeatureLevels(@Field(1) int min, @Field(2) int max) {
-    public static final FeatureLevels OF_THIS_BUILD = new FeatureLevels(0, 1);
+    public static final FeatureLevels OF_THIS_BUILD = new FeatureLevels(0, 2);
 
     public boolean includes(int level) {
         return min <= level && level <= max;
