@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Tidewater itself is upgraded under a running job. The older build supports level 0 only. */
 class FeatureLevelsTest extends StagedJob {
     private static final FeatureLevels OLDER = new FeatureLevels(0, 0);
-    private static final FeatureLevels NEWER = new FeatureLevels(0, 1);
+    private static final FeatureLevels NEWER = FeatureLevels.OF_THIS_BUILD;
 
     // The format versions at level 0, which are the only ones that f82a90be reads.
     private static final int CONTROL_FORMAT = 7;
@@ -50,10 +50,10 @@ class FeatureLevelsTest extends StagedJob {
         startAndServeEveryKey();
         world.timeline().runFor(90 * SECONDS);
 
-        assertThat(features().level()).isEqualTo(1);
+        assertThat(features().level()).isEqualTo(2);
         assertThat(features().waiting()).isEmpty();
-        assertThat(controlFormats).containsOnly(CONTROL_FORMAT + 1);
-        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 1);
+        assertThat(controlFormats).containsOnly(CONTROL_FORMAT + 2);
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 2);
     }
 
     @Test
@@ -69,11 +69,11 @@ class FeatureLevelsTest extends StagedJob {
 
         List<?> terms = terms();
         assertThat(raise(Optional.empty(), true).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
-        awaitLevelOne();
+        awaitLatestLevel();
         commitFormats.clear();
         serveEveryKey();
 
-        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 1);
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 2);
         assertThat(terms()).isEqualTo(terms);
     }
 
@@ -91,7 +91,7 @@ class FeatureLevelsTest extends StagedJob {
         assertThat(raise(Optional.empty(), true).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
 
         restart(last);
-        awaitLevelOne();
+        awaitLatestLevel();
         serveEveryKey();
     }
 
@@ -117,7 +117,7 @@ class FeatureLevelsTest extends StagedJob {
 
         cluster.unpinFeatureLevel();
         restart(standby);
-        awaitLevelOne();
+        awaitLatestLevel();
     }
 
     @Test
@@ -130,7 +130,7 @@ class FeatureLevelsTest extends StagedJob {
         cluster.addWorker("older");
         await("the refusal", () -> !lastWords.isEmpty());
 
-        assertThat(lastWords.getFirst()).contains("supports feature level 0, but the job is at level 1");
+        assertThat(lastWords.getFirst()).contains("supports feature level 0, but the job is at level 2");
         await(
                 "the status to say so",
                 () -> operator.status().orElseThrow().problems().toString().contains("older was refused"));
@@ -157,7 +157,7 @@ class FeatureLevelsTest extends StagedJob {
         world.timeline().runFor(30 * SECONDS);
 
         assertThat(written).isEmpty();
-        assertThat(answers.toString()).contains("supports feature level 0, but the job is at level 1");
+        assertThat(answers.toString()).contains("supports feature level 0, but the job is at level 2");
     }
 
     @Test
@@ -165,14 +165,14 @@ class FeatureLevelsTest extends StagedJob {
         cluster.pinFeatureLevel(0);
         startAndServeEveryKey();
 
-        operator.client().remedy(new Remedy.RaiseFeatureLevel(Optional.of(1)), true, _ -> {
+        operator.client().remedy(new Remedy.RaiseFeatureLevel(Optional.of(2)), true, _ -> {
             cluster.controllers().forEach(Machine::kill);
             cluster.controllers().forEach(cluster::boot);
         });
-        awaitLevelOne();
+        awaitLatestLevel();
         serveEveryKey();
 
-        assertThat(commitFormats).endsWith(JOURNAL_FORMAT + 1);
+        assertThat(commitFormats).endsWith(JOURNAL_FORMAT + 2);
     }
 
     @Test
@@ -180,9 +180,9 @@ class FeatureLevelsTest extends StagedJob {
         startAndServeEveryKey();
 
         assertThat(raise(Optional.of(0), true).text()).contains("never lowered");
-        assertThat(raise(Optional.of(2), true).text()).contains("supports only feature levels 0 to 1");
+        assertThat(raise(Optional.of(3), true).text()).contains("supports only feature levels 0 to 2");
         world.timeline().runFor(10 * SECONDS);
-        assertThat(features().level()).isEqualTo(1);
+        assertThat(features().level()).isEqualTo(2);
     }
 
     private void assertHeld(String why) {
@@ -191,12 +191,12 @@ class FeatureLevelsTest extends StagedJob {
         assertThat(features().waiting().orElseThrow()).contains(why);
     }
 
-    private void awaitLevelOne() {
+    private void awaitLatestLevel() {
         await(
-                "level 1",
+                "level 2",
                 () -> operator.status()
                         .flatMap(job -> job.features())
-                        .filter(it -> it.level() == 1 && it.waiting().isEmpty())
+                        .filter(it -> it.level() == 2 && it.waiting().isEmpty())
                         .isPresent());
         world.timeline().runFor(SECONDS);
     }
