@@ -1,5 +1,8 @@
 package dev.tidewater.engine.controller.planning;
 
+import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.keyspace.Epoch;
+import java.util.HashMap;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.autoscale.Room;
 import dev.tidewater.engine.controller.log.ControlState;
@@ -42,6 +45,9 @@ final class Proposer {
     static final String MERGE = "merge";
     private static final double MIN_SHARE_AT_HOME = 0.5;
 
+    /** Keys pass through each planned epoch in turn, and every grant lists all the earlier ones, so a long queue is very dear to work off. */
+    private static final int MOST_WAITING_EPOCHS = 32;
+
     private final ControlState state;
     private final HeartbeatTracker roster;
     private final Candidates candidates;
@@ -73,6 +79,10 @@ final class Proposer {
 
     Proposal of(Command command) {
         return switch (command) {
+            case Command _
+            when mostWaitingEpochs() >= MOST_WAITING_EPOCHS ->
+                new Proposal.Impossible(MOST_WAITING_EPOCHS + " earlier moves of the same keys are waiting for one"
+                        + " worker to hand them over; see the status, and try again when they have begun");
             case Command.Rescale(int workers) -> rescale(workers);
             case Command.Drain(String worker) when findAlive(worker).isEmpty() -> nothingToDrain(worker);
             case Command _
@@ -83,6 +93,23 @@ final class Proposer {
             case Command.Merge(Optional<Long> partition) -> merge(partition);
             case Command.Rebalance _ -> rebalance();
         };
+    }
+
+    /** The most epochs that any key has queued behind its oldest open one. */
+    private int mostWaitingEpochs() {
+        Map<Epoch, Integer> places = new HashMap<>();
+        int most = 0;
+        for (EpochState tenure : state.tenures()) {
+            if (!tenure.isClosed()) {
+                int place = tenure.predecessors().stream()
+                        .mapToInt(earlier -> places.getOrDefault(earlier, -1) + 1)
+                        .max()
+                        .orElse(0);
+                places.put(tenure.epoch(), place);
+                most = Math.max(most, place);
+            }
+        }
+        return most;
     }
 
     /** The layout that these workers will have, unless they or the plan change first. */
