@@ -39,6 +39,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private final RemoteReaders remoteReads;
     private final InheritedPriority layerReads;
     private final ExecutorService recovery;
+    private final ExecutorService localWork;
     private final ExecutorService upkeep;
     private final ExecutorService checkups;
     private final ExecutorService merges;
@@ -62,6 +63,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         ThreadFactory layerReaders = threads(threadPrefix + "layer-read-");
         this.layerReads = new InheritedPriority(() -> new GrowingPool(REMOTE_READERS, layerReaders));
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
+        this.localWork = new GrowingPool(16, threads(threadPrefix + "local-work-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
         this.checkups = new GrowingPool(1, threads(threadPrefix + "checkup-"));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
@@ -149,7 +151,8 @@ public final class TaskPools implements Tasks, AutoCloseable {
         pauses.close();
         remoteReads.close();
         layerReads.close();
-        List.of(localReads, recovery, upkeep, checkups, merges, longMerges).forEach(ExecutorService::shutdownNow);
+        List.of(localReads, recovery, localWork, upkeep, checkups, merges, longMerges)
+                .forEach(ExecutorService::shutdownNow);
     }
 
     private Executor pool(Kind kind) {
@@ -157,6 +160,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
             case LOCAL_READ -> localReads;
             case REMOTE_READ -> remoteReads;
             case RECOVERY -> recovery;
+            case LOCAL_WORK -> localWork;
             case UPKEEP -> upkeep;
             case CHECKUP -> checkups;
             case MERGE -> merges;

@@ -14,9 +14,10 @@ public interface Tasks {
         LOCAL_READ,
         /** Reads that an event is waiting for and that may go to the store, many at a time. */
         REMOTE_READ,
-        /** Heavy work that many events are waiting for: bringing back a lost owner's newest state, or freeing memory. */
+        /** Heavy work that many events are waiting for: bringing back a lost owner's newest state, or an urgent flush. */
         RECOVERY,
-
+        /** Work that needs no store, and so must not wait behind tasks that a hung store holds. */
+        LOCAL_WORK,
         /** Snapshots, transfers and clean-up. */
         UPKEEP,
         /** Timing the disk, which must wait behind nothing else. */

@@ -87,7 +87,10 @@ public enum Feature {
     /** A worker with no ranges says which files its earlier terms have left on its disk. */
     LEFTOVER_FILES(1),
     /** An upgrade adds and drops stages. The table of partition ids then has gaps, and terms of two graphs are open at once. */
-    GRAPH_CHANGES(1);
+    GRAPH_CHANGES(1),
+
+    /** The control log says which workers an operator has drained, so that no rescale calls them back. */
+    RECORDED_DRAINS(2);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

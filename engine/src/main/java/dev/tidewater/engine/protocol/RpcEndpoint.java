@@ -172,7 +172,7 @@ public final class RpcEndpoint implements Network.Listener {
     private static Optional<Tasks.Kind> kindOfTask(Request request, Response response) {
         Optional<Tasks.Kind> kind = switch (request) {
             case Request.ReadRun read when !read.awaited() -> Optional.of(Tasks.Kind.UPKEEP);
-            case Request.Fetch _ -> Optional.of(Tasks.Kind.RECOVERY);
+            case Request.Fetch _ -> Optional.of(Tasks.Kind.LOCAL_WORK);
             default -> Optional.empty();
         };
         return kind.filter(_ -> ReplyCodec.payloadBytesOf(response) >= LARGE_PIECE_BYTES);

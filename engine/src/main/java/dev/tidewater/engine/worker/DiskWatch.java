@@ -130,7 +130,7 @@ final class DiskWatch implements Disk {
             start();
             return;
         }
-        ports.tasks().submit(Tasks.Kind.RECOVERY, () -> probe(bytes), result -> {
+        ports.tasks().submit(Tasks.Kind.LOCAL_WORK, () -> probe(bytes), result -> {
             if (result instanceof Result.Failed<Long> failed) {
                 fault = Optional.of("its disk takes no writes (" + failed.detail() + ")");
             } else {

@@ -99,6 +99,34 @@ class StoreOutageTest extends StagedFleet {
         assertTheStoreHasEverything();
     }
 
+    @Test
+    void aBacklogThatHasFilledTheDiskIsUploadedAllTheSame() {
+        quietKeys.clear();
+        pass(60);
+        activeWorkers().forEach(worker -> worker.disk().shrinkTo(worker.disk().usedBytes()));
+
+        mendTheStore.run();
+        pass(15);
+
+        assertThat(problems(StoreProblem.STORE_BACKLOG)).isEmpty();
+        assertTheStoreHasEverything();
+    }
+
+    @Test
+    void aDiskThatIsFullForAMomentCostsOnlyThatMoment() {
+        Runnable makeRoom = ownerOf(HOT_KEY).disk().fill();
+        pass(3);
+        makeRoom.run();
+        pass(3);
+        takeLongestWaitMillis();
+
+        pass(3);
+
+        assertThat(takeLongestWaitMillis()).isLessThan(300);
+        mendTheStore.run();
+        assertTheStoreHasEverything();
+    }
+
     private List<String> spillsOf(Machine worker) {
         return worker.disk().list().stream()
                 .filter(name -> !cluster.store().names().contains(name))

@@ -80,7 +80,8 @@ public sealed interface ControlEvent {
             @Field(1) Plan plan,
             @Field(2) List<Term> activated,
             @Field(3) List<Term> released,
-            @Field(4) List<Move> moves)
+            @Field(4) List<Move> moves,
+            @Field(150) List<Term> drained)
             implements ControlEvent {}
 
     /** An epoch's checkpoint is in its term's journal, so it no longer rests on its predecessors'. */

@@ -106,7 +106,8 @@ public final class ControlState {
                         Role.SPARE,
                         new RecoveryPoint(1, admission.startOffset()),
                         List.of(),
-                        timeoutMillis));
+                        timeoutMillis,
+                        false));
                 nextTerm = admission.term().number() + 1;
                 includeJournal(admission.journal());
                 layout.ifPresent(present -> outputs.scopes().onAdmitted(admission.term(), present));
@@ -122,6 +123,7 @@ public final class ControlState {
                     setProvenance(provenance.with(member(term).code()));
                 }
                 planned.released().forEach(term -> setRole(term, Role.LEAVING));
+                planned.drained().forEach(term -> members.put(term, member(term).asDrained()));
                 move(planned.moves());
                 layout.ifPresent(present -> outputs.scopes().onPlanned(planned.moves(), present));
             }

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  *
  * @param resumptions oldest first
  * @param timeoutMillis the worker's own failure timeout
+ * @param drained whether it is leaving because an operator has named it
  */
 public record Member(
         @Field(1) Admission admission,
@@ -23,7 +24,8 @@ public record Member(
         @Field(3) JobStatus.Role role,
         @Field(4) RecoveryPoint recoveryPoint,
         @Field(5) List<Resumption> resumptions,
-        @Field(value = 71, optional = true) long timeoutMillis) {
+        @Field(value = 71, optional = true) long timeoutMillis,
+        @Field(value = 150, optional = true) boolean drained) {
     public Term term() {
         return admission.term();
     }
@@ -37,11 +39,16 @@ public record Member(
     }
 
     Member withRole(JobStatus.Role newRole) {
-        return new Member(admission, code, newRole, recoveryPoint, resumptions, timeoutMillis);
+        return new Member(
+                admission, code, newRole, recoveryPoint, resumptions, timeoutMillis, drained && newRole == role);
+    }
+
+    Member asDrained() {
+        return new Member(admission, code, role, recoveryPoint, resumptions, timeoutMillis, true);
     }
 
     Member advancedTo(RecoveryPoint point) {
-        return new Member(admission, code, role, point, resumptions, timeoutMillis);
+        return new Member(admission, code, role, point, resumptions, timeoutMillis, drained);
     }
 
     Member with(Resumption resumption) {
@@ -51,6 +58,7 @@ public record Member(
                 role,
                 recoveryPoint,
                 Stream.concat(resumptions.stream(), Stream.of(resumption)).toList(),
-                timeoutMillis);
+                timeoutMillis,
+                drained);
     }
 }

@@ -203,7 +203,7 @@ final class Autoscaler {
         plans.enactWhenIntroduced(() -> {
             List<Term> workers = Stream.of(
                             candidates.staying(),
-                            candidates.idle(Role.LEAVING, Readiness.WARM),
+                            candidates.undrained(candidates.idle(Role.LEAVING, Readiness.WARM)),
                             candidates.idle(Role.SPARE, Readiness.WARM))
                     .flatMap(terms -> candidates.byId(terms).stream().sorted(Comparator.comparing(this::cannotCommit)))
                     .limit(wanted)
@@ -222,7 +222,7 @@ final class Autoscaler {
     /** Before a job can inherit outputs, a range whose release waits behind a stuck one stands still, though it had been getting on. */
     private boolean wouldMovesStall() {
         return areMost(this::cannotCommit)
-                || candidates.active().stream().anyMatch(roster::hasStoreBacklog)
+                || candidates.hasStoreBacklog()
                 || (!state.layout().has(Feature.INHERITED_OUTPUTS)
                         && candidates.active().stream().anyMatch(this::waitsForKafka));
     }

@@ -41,9 +41,19 @@ final class Candidates {
     /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
     List<Term> forRescale(int wanted) {
         List<List<Term>> tiers = new ArrayList<>(copies.emptiestLast(staying()));
-        tiers.addAll(copies.emptiestLast(fill(List.of(), Integer.MAX_VALUE, List.of(Role.LEAVING))));
+        tiers.addAll(copies.emptiestLast(undrained(fill(List.of(), Integer.MAX_VALUE, List.of(Role.LEAVING)))));
         List<Term> workers = fill(choose(tiers, wanted), wanted, List.of(Role.SPARE));
         return workers.isEmpty() ? active() : workers;
+    }
+
+    /** A rescale may overtake another, but not a drain. Only ranges that have nowhere else to go bring a drained worker back. */
+    List<Term> undrained(List<Term> leaving) {
+        return leaving.stream().filter(term -> !state.member(term).drained()).toList();
+    }
+
+    /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. */
+    boolean hasStoreBacklog() {
+        return active().stream().anyMatch(roster::hasStoreBacklog);
     }
 
     /**

@@ -71,8 +71,9 @@ final class JoinsAndLeaves {
     }
 
     void tick() {
+        boolean mayEvenOut = !candidates.hasStoreBacklog();
         // First, or a plan that fills a vacancy would give such a worker whatever evens out the load.
-        if (!candidates.hasOrphans() && returns.isDue(context.nanos())) {
+        if (mayEvenOut && !candidates.hasOrphans() && returns.isDue(context.nanos())) {
             takeBack(restarts.returned());
         }
         Set<Term> stopping = candidates.stopping();
@@ -98,12 +99,12 @@ final class JoinsAndLeaves {
             if (allStopping) {
                 plans.enactWhenIntroduced(this::drain);
             }
-        } else if (staying.size() > room()) {
+        } else if (mayEvenOut && staying.size() > room()) {
             plans.enactWhenIntroduced(this::surplus);
-        } else if (vacancies && !sharedFailover.isUnderWay(staying) && returns.isDue(context.nanos())) {
+        } else if (mayEvenOut && vacancies && !sharedFailover.isUnderWay(staying) && returns.isDue(context.nanos())) {
             fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
         }
-        if (mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
+        if (mayEvenOut && mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
             mayHaveInheritedAnIdleWorker = shareWithIdleWorkers().isPresent();
             plans.enactWhenIntroduced(this::shareWithIdleWorkers);
         }

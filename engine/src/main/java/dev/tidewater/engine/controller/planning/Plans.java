@@ -10,6 +10,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Amounts;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
 import java.util.ArrayList;
@@ -158,7 +159,7 @@ final class Plans {
         ControlEvent.Plan plan = new ControlEvent.Plan(
                 last.number() + 1, reason, nowMillis, last.wantedWorkers(), last.sizedMillis(), lastOrder);
         LOG.info("Plan {} ({}): {} ranges begin new epochs on the same workers", plan.number(), reason, moves.size());
-        context.decisions().decide(new ControlEvent.Planned(plan, List.of(), List.of(), moves));
+        context.decisions().decide(new ControlEvent.Planned(plan, List.of(), List.of(), moves, List.of()));
     }
 
     private Verdict log(Proposal.Change change) {
@@ -200,11 +201,11 @@ final class Plans {
                 .decide(new ControlEvent.Planned(
                         plan,
                         after.stream().filter(term -> !before.contains(term)).toList(),
-                        Stream.concat(
-                                        before.stream().filter(term -> !after.contains(term)),
-                                        change.alsoReleased().stream())
+                        Stream.concat(before.stream().filter(term -> !after.contains(term)), change.drained().stream())
+                                .distinct()
                                 .toList(),
-                        moves));
+                        moves,
+                        state.layout().has(Feature.RECORDED_DRAINS) ? change.drained() : List.of()));
         return new Verdict.Planned(
                 plan.number(), moves.size(), movedBytes, Math.max(0, change.wanted() - after.size()));
     }

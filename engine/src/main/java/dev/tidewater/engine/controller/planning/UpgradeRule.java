@@ -46,7 +46,7 @@ final class UpgradeRule {
                 layout.add(new Placement(placement.range(), owner));
             }
         }
-        return new Proposal.Change(change.reason(), change.wanted(), change.workers(), change.alsoReleased(), layout);
+        return new Proposal.Change(change.reason(), change.wanted(), change.workers(), change.drained(), layout);
     }
 
     private static boolean haveSchemaOf(ControlState state, List<Term> owners, Term worker) {

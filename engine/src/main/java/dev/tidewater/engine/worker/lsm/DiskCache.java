@@ -56,6 +56,7 @@ public final class DiskCache {
     private long dueNanos = Long.MIN_VALUE;
     private long capacityBytes;
     private long leftOutBytes;
+    private long freeBytes = Long.MAX_VALUE;
 
     DiskCache(Ports ports, Settings settings, Consumer<String> deleteCopy) {
         this.ports = ports;
@@ -96,6 +97,11 @@ public final class DiskCache {
         return capacityBytes;
     }
 
+    /** As of the last measurement, if there has been one. */
+    boolean hasRoomFor(long bytes) {
+        return bytes <= freeBytes;
+    }
+
     public long leftOutBytes() {
         return leftOutBytes;
     }
@@ -120,6 +126,7 @@ public final class DiskCache {
             }
         }
         capacityBytes = diskBytes - reserve;
+        freeBytes = usage.freeBytes();
         leftOutBytes =
                 excess.stream().mapToLong(file -> needs.getOrDefault(file, 0L)).sum();
         if (leftOut.isEmpty() && !excess.isEmpty()) {

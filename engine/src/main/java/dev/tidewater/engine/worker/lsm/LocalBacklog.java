@@ -9,13 +9,13 @@ import java.util.List;
 /**
  * The part of a range's recent commits that is on its disk, while the store has none of them.
  *
- * <p>A <em>spill</em> holds some commits as local runs, for reading. While the store is away, the sections of spilled commits also leave memory:
+ * <p>A <em>spill</em> holds some commits as local runs. While the store is away, the sections of spilled commits also leave memory:
  * they are <em>parked</em>. The journal is still their durable copy, so checkpoints go on naming their spans. No parked span reaches across the
  * end of a spill or of a flush, so the store always gets whole spans.
  */
 final class LocalBacklog {
     /** @param merges how many merges its oldest commit has been through */
-    record Spill(List<SstView> runs, long throughCommit, int merges) {}
+    record Spill(List<SstView> runs, DraftFiles files, long throughCommit, int merges) {}
 
     record Parked(Span span, long bytes) {}
 
@@ -48,6 +48,7 @@ final class LocalBacklog {
     }
 
     void add(Spill spill) {
+        spill.files().retain();
         spills.addFirst(spill);
     }
 
@@ -57,14 +58,17 @@ final class LocalBacklog {
     }
 
     /** Does nothing if a snapshot has taken the place of an input meanwhile. */
-    void replace(List<Spill> inputs, List<SstView> merged) {
+    void replace(List<Spill> inputs, List<SstView> merged, DraftFiles files) {
         int index = Collections.indexOfSubList(spills, inputs);
         if (index >= 0) {
             spills.subList(index, index + inputs.size()).clear();
+            inputs.forEach(input -> input.files().release());
+            files.retain();
             spills.add(
                     index,
                     new Spill(
                             merged,
+                            files,
                             inputs.getFirst().throughCommit(),
                             inputs.getLast().merges() + 1));
         }
@@ -72,7 +76,9 @@ final class LocalBacklog {
 
     /** Lets go of what the store now has, and returns the parked part of that. */
     List<Parked> dropThrough(long commit) {
-        spills.removeIf(spill -> spill.throughCommit() <= commit);
+        while (!spills.isEmpty() && spills.getLast().throughCommit() <= commit) {
+            spills.removeLast().files().release();
+        }
         List<Parked> saved = parked.stream()
                 .takeWhile(each -> each.span().lastCommit() <= commit)
                 .toList();

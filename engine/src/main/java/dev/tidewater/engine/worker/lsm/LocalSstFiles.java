@@ -154,7 +154,8 @@ public final class LocalSstFiles {
         };
         new Backoff(ports.loop())
                 .<Result.Done>persist(
-                        then -> ports.tasks().submit(Tasks.Kind.UPKEEP, deletion, then), _ -> deleting.remove(name));
+                        then -> ports.tasks().submit(Tasks.Kind.LOCAL_WORK, deletion, then),
+                        _ -> deleting.remove(name));
     }
 
     /** Leaves the files to the next term, since one of them may be the last copy of a run. */
@@ -219,9 +220,15 @@ public final class LocalSstFiles {
     }
 
     /** @see SstDraft#writeLocally */
-    void spill(SstDraft.Recipe recipe, BiConsumer<Optional<List<SstView>>, Runnable> then) {
-        draft(ColumnFamily.ofState(), Tasks.Kind.RECOVERY, new Backoff(ports.loop()), () -> false)
+    void spill(SstDraft.Recipe recipe, BiConsumer<Optional<List<SstView>>, DraftFiles> then) {
+        draft(ColumnFamily.ofState(), Tasks.Kind.LOCAL_WORK, new Backoff(ports.loop()), () -> false)
                 .writeLocally(recipe, then);
+    }
+
+    /** A draft of files that are written already, and so need only be uploaded. */
+    SstDraft draftOf(DraftFiles written, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
+        written.retain();
+        return new SstDraft(ports, kind, written, backoff, wanted);
     }
 
     SstDraft draft(Collection<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
@@ -239,12 +246,13 @@ public final class LocalSstFiles {
             hold(name);
             drafts.add(new SstDraft.File(name, family, disk.track(name)));
         }
-        return new SstDraft(ports, kind, drafts, backoff, wanted, () -> {
+        DraftFiles begun = new DraftFiles(drafts, () -> {
             unsettled.remove(first);
             for (SstDraft.File file : drafts) {
                 disk.untrack(file.name());
                 release(file.name());
             }
         });
+        return new SstDraft(ports, kind, begun, backoff, wanted);
     }
 }

@@ -231,7 +231,8 @@ public final class LsmMaintenance {
     }
 
     /**
-     * Starts a snapshot of the oldest parked commits, and returns whether it did.
+     * Starts a snapshot of the oldest parked commits, and returns whether it did. Their spill is uploaded as it is, since the backlog
+     * may have left no room for a copy.
      *
      * @param journal gives the sections of a span whose spill is damaged
      */
@@ -245,9 +246,9 @@ public final class LsmMaintenance {
             Flush flush = new Flush(oldest.throughCommit(), List.of(), kind);
             flushes.add(flush);
             // It is the only flush, and the next call begins it afresh.
-            asFlush(spills.draftFrom(List.of(oldest), kind, snapshotBackoff), flush)
+            asFlush(shelf.draftOf(oldest.files(), kind, snapshotBackoff, () -> !frozen), flush)
                     .onFailed(flushes::clear)
-                    .write(spills.recipeOf(List.of(oldest)));
+                    .upload(oldest.runs());
         } else {
             Span span = lineage.parkedSpans().getFirst();
             Flush flush = new Flush(span.lastCommit(), new ArrayList<>(), kind);

@@ -216,6 +216,7 @@ public final class RangeManifest {
 
     public long bytes() {
         return recentBytes
+                + parkedBytes()
                 + (folded == null ? layers : stack(folded, layers))
                         .stream().mapToLong(SstView::bytes).sum();
     }
@@ -310,13 +311,13 @@ public final class RangeManifest {
         return backlog.runs();
     }
 
-    void spilled(List<SstView> runs, long throughCommit) {
-        backlog.add(new LocalBacklog.Spill(runs, throughCommit, 0));
+    void spilled(List<SstView> runs, DraftFiles files, long throughCommit) {
+        backlog.add(new LocalBacklog.Spill(runs, files, throughCommit, 0));
         update(folded, layers);
     }
 
-    void spillsMerged(List<LocalBacklog.Spill> inputs, List<SstView> runs) {
-        backlog.replace(inputs, runs);
+    void spillsMerged(List<LocalBacklog.Spill> inputs, List<SstView> runs, DraftFiles files) {
+        backlog.replace(inputs, runs, files);
         update(folded, layers);
     }
 

@@ -1,10 +1,8 @@
 package dev.tidewater.engine.worker.lsm;
 
-import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Loop;
-import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,8 +12,8 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes recent commits to the disk alone, so that their pages can leave a full cache without waiting for the store. Such runs are
- * only for reading. The journal is still their twin, and the next snapshot takes their place.
+ * Writes recent commits to the disk alone, so that their pages can leave a full cache without waiting for the store. The journal
+ * is still their twin. The next snapshot takes their place, or after an outage of the store they are uploaded themselves.
  */
 final class Spills {
     /** Each makes a miss dearer. */
@@ -23,6 +21,7 @@ final class Spills {
 
     private static final int MOST_WRITING = 2;
     private static final int SPILLS_PER_MERGE = 4;
+    private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final class Spill {
         final long throughCommit;
@@ -43,8 +42,10 @@ final class Spills {
     private final Deque<Spill> writing = new ArrayDeque<>();
     private long begunThrough;
 
-    /** No spill may lie above a gap, so after one has failed there are none until snapshots have passed all that had begun. */
+    /** No spill may lie above a gap, so one that fails voids those that have begun since. The next then covers them all. */
     private boolean failed;
+
+    private long failedNanos;
 
     private boolean merging;
 
@@ -64,7 +65,11 @@ final class Spills {
 
     /** @param storeIsAway whether inherited spans will not be saved soon, so that it is enough to have them on the disk */
     void start(long countedCommit, boolean storeIsAway) {
-        failed = failed && (!writing.isEmpty() || isUnsaved(begunThrough));
+        if (failed && writing.isEmpty() && (!isUnsaved(begunThrough) || loop.nanos() - failedNanos >= RETRY_NANOS)) {
+            failed = false;
+            begunThrough =
+                    lineage.spills().isEmpty() ? 0 : lineage.spills().getFirst().throughCommit();
+        }
         if (failed
                 || stopped
                 || (lineage.hasInheritedSpans() && !(storeIsAway && lineage.isLocal()))
@@ -85,9 +90,9 @@ final class Spills {
                 changes.stream().map(RangeManifest.Change::groups).toList();
         shelf.spill(
                 (name, family) -> shelf.files().fold(name, family, lineage.slice(), sections),
-                (runs, settle) -> finishInOrder(spill, () -> {
-                    take(spill, runs);
-                    settle.run();
+                (runs, files) -> finishInOrder(spill, () -> {
+                    take(spill, runs, files);
+                    files.release();
                 }));
     }
 
@@ -95,10 +100,13 @@ final class Spills {
         stopped = true;
     }
 
-    private void take(Spill spill, Optional<List<SstView>> runs) {
-        failed |= runs.isEmpty();
+    private void take(Spill spill, Optional<List<SstView>> runs, DraftFiles files) {
+        if (runs.isEmpty()) {
+            failed = true;
+            failedNanos = loop.nanos();
+        }
         if (!failed && !stopped && isUnsaved(spill.throughCommit)) {
-            lineage.spilled(runs.orElseThrow(), spill.throughCommit);
+            lineage.spilled(runs.orElseThrow(), files, spill.throughCommit);
             onReadable.accept(spill.throughCommit);
             mergeIfDue();
         }
@@ -113,41 +121,41 @@ final class Spills {
         for (int first = all.size() - SPILLS_PER_MERGE; first >= 0; first--) {
             List<LocalBacklog.Spill> inputs = List.copyOf(all.subList(first, first + SPILLS_PER_MERGE));
             if (inputs.getFirst().merges() == inputs.getLast().merges()
-                    && inputs.stream().allMatch(this::isIntact)) {
+                    && inputs.stream().allMatch(this::isIntact)
+                    && leavesRoomForSpills(inputs)) {
                 merge(inputs);
                 return;
             }
         }
     }
 
+    /** A merge needs its inputs' room twice over for a while, and is never worth a spill that fails. */
+    private boolean leavesRoomForSpills(List<LocalBacklog.Spill> inputs) {
+        long bytes =
+                LocalBacklog.runsOf(inputs).stream().mapToLong(SstView::bytes).sum();
+        return shelf.cache().hasRoomFor(bytes + MOST_WRITING * shelf.snapshotBytes());
+    }
+
     private void merge(List<LocalBacklog.Spill> inputs) {
         merging = true;
-        draftFrom(inputs, Tasks.Kind.UPKEEP, new Backoff(loop)).writeLocally(recipeOf(inputs), (runs, settle) -> {
+        Runnable releaseInputs = shelf.holdAll(LocalBacklog.runsOf(inputs));
+        shelf.spill(recipeOf(inputs), (runs, files) -> {
             merging = false;
             if (runs.isPresent() && !stopped) {
-                lineage.spillsMerged(inputs, runs.get());
+                lineage.spillsMerged(inputs, runs.get(), files);
                 mergeIfDue();
             }
-            settle.run();
+            files.release();
+            releaseInputs.run();
         });
     }
 
-    /** Until a read has found it damaged. */
+    /** Until a read or an upload has found it damaged. */
     boolean isIntact(LocalBacklog.Spill spill) {
-        return spill.runs().stream().allMatch(shelf.files()::isLocal);
+        return !spill.files().isAnyDamaged() && spill.runs().stream().allMatch(shelf.files()::isLocal);
     }
 
-    /** A draft that keeps the files of these spills until it is settled. */
-    SstDraft draftFrom(List<LocalBacklog.Spill> inputs, Tasks.Kind kind, Backoff backoff) {
-        List<String> names = LocalBacklog.runsOf(inputs).stream()
-                .map(layer -> layer.run().name())
-                .toList();
-        names.forEach(shelf::hold);
-        return shelf.draft(ColumnFamily.ofState(), kind, backoff, () -> !stopped)
-                .onSettled(() -> names.forEach(shelf::release));
-    }
-
-    SstDraft.Recipe recipeOf(List<LocalBacklog.Spill> inputs) {
+    private SstDraft.Recipe recipeOf(List<LocalBacklog.Spill> inputs) {
         return (name, family) -> {
             List<SstView> layers = LocalBacklog.runsOf(inputs).stream()
                     .filter(layer -> layer.run().family() == family)

@@ -36,7 +36,7 @@ final class SstDraft {
 
     private final Ports ports;
     private final Tasks.Kind kind;
-    private final List<File> files;
+    private final DraftFiles files;
     private final Backoff backoff;
     private final BooleanSupplier wanted;
     private Runnable settle;
@@ -47,13 +47,13 @@ final class SstDraft {
     private int uploading;
     private Optional<String> damage = Optional.empty();
 
-    SstDraft(Ports ports, Tasks.Kind kind, List<File> files, Backoff backoff, BooleanSupplier wanted, Runnable settle) {
+    SstDraft(Ports ports, Tasks.Kind kind, DraftFiles files, Backoff backoff, BooleanSupplier wanted) {
         this.ports = ports;
         this.kind = kind;
         this.files = files;
         this.backoff = backoff;
         this.wanted = wanted;
-        this.settle = settle;
+        this.settle = files::release;
     }
 
     SstDraft onWritten(Consumer<List<SstView>> action) {
@@ -94,7 +94,7 @@ final class SstDraft {
     }
 
     void writeJointly(JointRecipe recipe) {
-        writeAndUpload(() -> recipe.write(files.stream().map(File::name).toList()).stream()
+        writeAndUpload(() -> recipe.write(files.list().stream().map(File::name).toList()).stream()
                 .map(SstView::of)
                 .toList());
     }
@@ -111,8 +111,8 @@ final class SstDraft {
         });
     }
 
-    /** Only writes. The action is given the runs, unless that failed, and what settles the draft. */
-    void writeLocally(Recipe recipe, BiConsumer<Optional<List<SstView>>, Runnable> then) {
+    /** Only writes. The action is given the runs, unless that failed, and their files, which it must release. */
+    void writeLocally(Recipe recipe, BiConsumer<Optional<List<SstView>>, DraftFiles> then) {
         ports.tasks()
                 .submit(
                         kind,
@@ -121,19 +121,19 @@ final class SstDraft {
                                 result instanceof Result.Ok<List<SstView>>(List<SstView> layers)
                                         ? Optional.of(layers)
                                         : Optional.empty(),
-                                settle));
+                                files));
     }
 
     private List<SstView> writeAll(Recipe recipe) throws IOException {
         List<SstView> layers = new ArrayList<>();
-        for (File file : files) {
+        for (File file : files.list()) {
             recipe.write(file.name(), file.family()).map(SstView::of).ifPresent(layers::add);
         }
         return layers;
     }
 
     /** Side by side, since processing may be waiting for them. One that fails for good fails all, once the others have ended. */
-    private void upload(List<SstView> layers) {
+    void upload(List<SstView> layers) {
         uploading = layers.size();
         if (layers.isEmpty()) {
             finish(layers);
@@ -152,7 +152,7 @@ final class SstDraft {
             ended.run();
             return;
         }
-        DraftDisk.Checked file = files.stream()
+        DraftDisk.Checked file = files.list().stream()
                 .filter(each -> each.name().equals(run.name()))
                 .findFirst()
                 .orElseThrow()

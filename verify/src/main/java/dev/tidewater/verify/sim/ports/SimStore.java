@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -38,6 +39,8 @@ public final class SimStore {
     private final Map<String, NavigableMap<String, byte[]>> wrongMounts = new HashMap<>();
 
     private final IdentityHashMap<NavigableMap<String, byte[]>, String> places = new IdentityHashMap<>();
+    private final List<Runnable> hung = new ArrayList<>();
+    private boolean hangs;
 
     public SimStore(World world) {
         this.world = world;
@@ -125,6 +128,16 @@ public final class SimStore {
     /** How often it has served an object while that was damaged. */
     public int damagedReadsOf(String name) {
         return damagedReads.getOrDefault(name, 0);
+    }
+
+    /** Every request holds its thread, and fails once the result is run. */
+    public Runnable hang() {
+        hangs = true;
+        return () -> {
+            hangs = false;
+            hung.forEach(Runnable::run);
+            hung.clear();
+        };
     }
 
     public Session connect(String host) {
@@ -219,10 +232,18 @@ public final class SimStore {
         private void call(String name) throws IOException {
             Weather weather = world.weather();
             nanosSpent += weather.strikes(Mishap.STORE_SLOW) ? world.longDelayNanos() / 4 : 3 * world.hopNanos();
-            if (!weather.connects(host, Weather.STORE) || weather.strikes(Mishap.STORE_ERROR)) {
+            if (hangs || !weather.connects(host, Weather.STORE) || weather.strikes(Mishap.STORE_ERROR)) {
                 nanosSpent += world.dice().uniform(0, 200 * Timeline.MILLIS);
                 throw new IOException("cannot reach the store for " + name);
             }
+        }
+
+        boolean hangs() {
+            return hangs;
+        }
+
+        void afterTheHang(Runnable action) {
+            hung.add(action);
         }
 
         /** How long the calls since the last time would have blocked. */

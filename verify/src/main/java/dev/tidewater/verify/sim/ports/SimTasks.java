@@ -9,16 +9,22 @@ import dev.tidewater.verify.sim.world.Weather.Mishap;
 import dev.tidewater.verify.sim.world.World;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /** Runs each task in one step at some later time, and answers later still: the later, the more it used the store. */
 public final class SimTasks implements Tasks {
+    /** As in the real pools for recovery and upkeep. */
+    private static final int THREADS_OF_A_KIND = 16;
+
     private final World world;
     private final SimLoop loop;
     private final SimStore.Session store;
     private final SimDisk disk;
+    private final Map<Kind, Integer> hungThreads = new EnumMap<>(Kind.class);
 
     public SimTasks(World world, SimLoop loop, SimStore.Session store, SimDisk disk) {
         this.disk = disk;
@@ -29,9 +35,23 @@ public final class SimTasks implements Tasks {
 
     @Override
     public <T> void submit(Kind kind, Task<T> task, Consumer<Result<T>> then) {
+        if (hungThreads.getOrDefault(kind, 0) >= THREADS_OF_A_KIND) {
+            store.afterTheHang(() -> submit(kind, task, then));
+            return;
+        }
         Runnable run = () -> {
             Result<T> result = attempt(task);
-            loop.runAfter(delayNanos(kind) + store.takeNanosSpent(), () -> then.accept(result));
+            long storeNanos = store.takeNanosSpent();
+            Runnable answer = () -> loop.runAfter(delayNanos(kind) + storeNanos, () -> then.accept(result));
+            if (storeNanos > 0 && store.hangs()) {
+                hungThreads.merge(kind, 1, Integer::sum);
+                store.afterTheHang(() -> {
+                    hungThreads.clear();
+                    answer.run();
+                });
+            } else {
+                answer.run();
+            }
         };
         world.timeline()
                 .after(
@@ -78,7 +98,7 @@ public final class SimTasks implements Tasks {
         }
         long most = switch (kind) {
             case LOCAL_READ, REMOTE_READ, CHECKUP -> Timeline.MILLIS;
-            case RECOVERY, UPKEEP -> 15 * Timeline.MILLIS;
+            case RECOVERY, LOCAL_WORK, UPKEEP -> 15 * Timeline.MILLIS;
             case MERGE -> 150 * Timeline.MILLIS;
             case LONG_MERGE -> 600 * Timeline.MILLIS;
         };

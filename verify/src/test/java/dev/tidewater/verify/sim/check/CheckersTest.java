@@ -174,7 +174,7 @@ class CheckersTest {
 
     @SuppressWarnings("NullAway") // The checker reads only the moves.
     private static ControlEvent planOf(List<ControlEvent.Move> moves) {
-        return new ControlEvent.Planned(null, List.of(), List.of(), moves);
+        return new ControlEvent.Planned(null, List.of(), List.of(), moves, List.of());
     }
 
     private LedgerResult deadLetter(long offset) {
