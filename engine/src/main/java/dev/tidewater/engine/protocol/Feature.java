@@ -21,6 +21,9 @@ public enum Feature {
     /** A range reads several partitions after its input has grown. An older build would forget how far it has come in them. */
     GROWING_INPUTS(1),
 
+    /** A change of the graph stops a join's stream before its table, asks what ranges hold, and records where replaced stages stop. */
+    CLOSING_CUTS(2),
+
     /** A range changes hands while some of its results are unpublished. */
     INHERITED_OUTPUTS(1),
 

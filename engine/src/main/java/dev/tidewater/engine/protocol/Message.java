@@ -279,6 +279,7 @@ public sealed interface Message {
      * @param nonce stands for what it has prepared
      * @param change what it would do to the job, in words
      * @param hindrance why it is not ready to take over, if it is not
+     * @param needs empty if it has none
      */
     @Case(420)
     record GraphOffer(
@@ -287,7 +288,8 @@ public sealed interface Message {
             @Field(3) String build,
             @Field(4) String change,
             @Field(5) Optional<Problem> hindrance,
-            @Field(6) Optional<JobId> sender)
+            @Field(6) Optional<JobId> sender,
+            @Field(100) Optional<ClosingNeeds> needs)
             implements Notice {}
 
     /** Controller to worker: its term is over. */

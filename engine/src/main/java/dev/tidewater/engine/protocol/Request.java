@@ -102,6 +102,7 @@ public sealed interface Request {
      * @param pause whether the ranges are to process nothing more until they are resumed
      * @param timeoutMillis when the request, and the pause, lapse
      * @param stop what the worker must have been told before it answers
+     * @param held empty if held records are cut like any state
      */
     @Case(8)
     record Cut(
@@ -109,10 +110,11 @@ public sealed interface Request {
             @Field(2) List<Reach> ranges,
             @Field(3) boolean pause,
             @Field(4) long timeoutMillis,
-            @Field(70) Optional<Stop> stop)
+            @Field(70) Optional<Stop> stop,
+            @Field(100) Optional<HeldCheck> held)
             implements Request {
         public Cut(long attempt, List<Reach> ranges, boolean pause, long timeoutMillis) {
-            this(attempt, ranges, pause, timeoutMillis, Optional.empty());
+            this(attempt, ranges, pause, timeoutMillis, Optional.empty(), Optional.empty());
         }
     }
 

@@ -88,8 +88,11 @@ public sealed interface Response {
     @Case(15)
     record Remedied(@Field(1) RemedyAnswer answer) implements Response {}
 
+    /** @param holdsRecords the answer to {@link HeldCheck#REPORT} */
     @Case(12)
-    record Parts(@Field(1) List<Checkpoint> checkpoints) implements Response {}
+    record Parts(
+            @Field(1) List<Checkpoint> checkpoints,
+            @Field(value = 100, optional = true) boolean holdsRecords) implements Response {}
 
     @Case(13)
     record PartsCopied(

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
+import java.util.TreeSet;
 
 /**
  * How far a job has been stopped, for a savepoint or for a change of its graph. It is in the control log and in every assignment, so it binds every later owner.
@@ -12,26 +13,45 @@ import java.util.List;
  * @param stages how many stages, from the first on, process nothing and send no marks
  * @param isFinal whether the savepoint may have a manifest, so that another job may have taken over
  * @param outputs where each ended when the stop became final. It is logged so that every leader writes the same manifest
+ * @param ahead later stages that a change of the graph has stopped before their turn. It needs {@link Feature#CLOSING_CUTS}
  */
 public record Stop(
         @Field(1) SavepointId savepoint,
         @Field(2) int stages,
         @Field(3) boolean isFinal,
-        @Field(170) List<OutputMark> outputs) {
+        @Field(170) List<OutputMark> outputs,
+        @Field(100) List<Integer> ahead) {
     public Stop(SavepointId savepoint, int stages, boolean isFinal) {
-        this(savepoint, stages, isFinal, List.of());
+        this(savepoint, stages, isFinal, List.of(), List.of());
     }
 
     public Stop withNextStage() {
-        return new Stop(savepoint, stages + 1, false);
+        return with(stages);
+    }
+
+    /** With this stage stopped too. */
+    public Stop with(int stage) {
+        TreeSet<Integer> later = new TreeSet<>(ahead);
+        later.add(stage);
+        int inTurn = stages;
+        while (later.remove(inTurn)) {
+            inTurn++;
+        }
+        return new Stop(savepoint, inTurn, false, List.of(), List.copyOf(later));
+    }
+
+    public boolean covers(int stage) {
+        return stage < stages || ahead.contains(stage);
     }
 
     public Stop asFinal(List<OutputMark> marks) {
-        return new Stop(savepoint, stages, true, marks);
+        return new Stop(savepoint, stages, true, marks, ahead);
     }
 
     /** Whether this is the same stop, and has come at least as far. */
     public boolean includes(Stop other) {
-        return savepoint.equals(other.savepoint) && stages >= other.stages;
+        return savepoint.equals(other.savepoint)
+                && stages >= other.stages
+                && other.ahead.stream().allMatch(this::covers);
     }
 }

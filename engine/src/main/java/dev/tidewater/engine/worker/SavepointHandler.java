@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.HeldCheck;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -10,6 +11,8 @@ import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.task.Holding;
+import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
 import java.time.Duration;
@@ -25,6 +28,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -63,9 +67,9 @@ final class SavepointHandler {
 
     void update(Message.Assignment assignment) {
         stop = assignment.stop();
-        int stoppedStages = stop.map(Stop::stages).orElse(0);
+
         PartitionIds ids = assignment.layout().ids();
-        isOfStoppedStage = partition -> ids.stageOf(partition) < stoppedStages;
+        isOfStoppedStage = partition -> stop.isPresent() && stop.get().covers(ids.stageOf(partition));
     }
 
     void serve(Request.Cut request, Consumer<Response> reply) {
@@ -107,7 +111,8 @@ final class SavepointHandler {
         }
         for (Waiting cut : List.copyOf(waiting)) {
             if (cut.request().stop().map(this::isToldOf).orElse(true)
-                    && cut.request().ranges().stream().allMatch(this::isReached)) {
+                    && cut.request().ranges().stream().allMatch(this::isReached)
+                    && isSettled(cut.request())) {
                 waiting.remove(cut);
                 take(cut.request(), cut.reply());
             }
@@ -128,6 +133,25 @@ final class SavepointHandler {
                 .isPresent();
     }
 
+    /** Whether the ranges have done, or found out, what the cut asks about their held records. */
+    private boolean isSettled(Request.Cut request) {
+        Set<Holding> found = holdingsOf(request);
+        return !found.contains(Holding.UNKNOWN)
+                && !(found.contains(Holding.SOME) && request.held().equals(Optional.of(HeldCheck.AWAIT)));
+    }
+
+    private Set<Holding> holdingsOf(Request.Cut request) {
+        if (request.held().isEmpty()) {
+            return Set.of();
+        }
+        return request.ranges().stream()
+                .map(reach -> Optional.ofNullable(ranges.get(reach.epoch()))
+                        .flatMap(RangeTask::whileOpen)
+                        .map(RangeProcessor::holding)
+                        .orElse(Holding.UNKNOWN))
+                .collect(Collectors.toSet());
+    }
+
     private void take(Request.Cut request, Consumer<Response> reply) {
         if (ended.contains(request.attempt())) {
             reply.accept(new Response.Declined("its pause ran out"));
@@ -138,6 +162,7 @@ final class SavepointHandler {
             request.ranges().forEach(reach -> paused.add(reach.epoch()));
             afterTimeout(request, () -> end(request.attempt()));
         }
+        boolean holdsRecords = holdingsOf(request).contains(Holding.SOME);
         Committer committer = workshop.committer();
         committer.afterNextCommit(() -> {
             // Only one commit is in flight at a time, so just now the last that was sealed is the last that counts.
@@ -150,7 +175,7 @@ final class SavepointHandler {
                     .whenPublished(() -> reply.accept(
                             parts.size() == request.ranges().size()
                                             && parts.stream().allMatch(part -> ranges.containsKey(part.epoch()))
-                                    ? new Response.Parts(parts)
+                                    ? new Response.Parts(parts, holdsRecords)
                                     : new Response.Declined("a range has moved on")));
         });
         committer.restateNow();

@@ -23,7 +23,7 @@ final class JobOptions {
             "Says that this code has all the stored fields of a state, where that cannot be compared.";
 
     static final String DROP =
-            "Accepts that a new graph lacks this stage and all its state, or its timers, as STAGE:timers.";
+            "Accepts that a new graph lacks this stage and all its state, or its timers, as STAGE:timers. STAGE:held also gives up the records that a dropped stage holds.";
 
     static final String START =
             "Where an input that is new to the job starts: earliest, latest, a time such as 2027-01-08T06:00Z, group:NAME or offsets:FILE."

@@ -15,12 +15,13 @@ import java.util.Optional;
 /** What the running code and the new code of a local cluster show of an upgrade, before any process is started for it. */
 record UpgradeCheck(Code running, LoadedJob next) {
     UpgradePreview preview(KafkaAccess kafka) {
-        GraphDiff diff = diff();
-        GraphDiff.Parts parts = diff.parts(running.outputs());
+
         StageOptions options = next.choice().inheritance().stageOptions();
         InputStarts starts = options.startsFor(next.job(), kafka);
+        GraphDiff diff = diff(starts);
+        GraphDiff.Parts parts = diff.parts(running.outputs());
         JobSchema schema = next.code().schema();
-        Optional<String> refusal = diff.obstacle(options.drops(), starts.topicsIn(next.job()))
+        Optional<String> refusal = diff.obstacle(options.drops())
                 .or(() -> misplacedStart(starts, diff))
                 .or(() -> Compatibility.ofState(schema, List.of(running.schema().carriedOverTo(schema))));
         return new UpgradePreview(parts.kept(), parts.added(), parts.dropped(), diff.changesGraph(), refusal);
@@ -29,7 +30,7 @@ record UpgradeCheck(Code running, LoadedJob next) {
     /** Whether the running code could not take over again from the new without a loss. */
     boolean isOneWay() {
         JobSchema old = running.schema();
-        return !diff().drops().isEmpty()
+        return !diff(InputStarts.NONE).drops().isEmpty()
                 || Compatibility.ofState(old, List.of(old, next.code().schema().carriedOverTo(old)))
                         .isPresent();
     }
@@ -48,7 +49,7 @@ record UpgradeCheck(Code running, LoadedJob next) {
                                 ::formatted);
     }
 
-    private GraphDiff diff() {
-        return new GraphDiff(running.schema(), next.job());
+    private GraphDiff diff(InputStarts starts) {
+        return new GraphDiff(running.schema(), next.job(), starts.kindsIn(next.job()));
     }
 }

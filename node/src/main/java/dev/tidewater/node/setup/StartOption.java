@@ -48,12 +48,13 @@ record StartOption(Optional<String> topic, String where) {
                                     .toAbsolutePath()
                                     .normalize());
         }
-        if (where.matches("earliest|latest|" + GROUP + ".+") || timeOf(where).isPresent()) {
+        if (where.matches("earliest|latest|resume|" + GROUP + ".+")
+                || timeOf(where).isPresent()) {
             return new StartOption(topic, where);
         }
         throw new ProblemException(
                 "--start " + text
-                        + ": give earliest, latest, a time with its zone such as 2027-01-08T06:00Z, group:NAME or offsets:FILE");
+                        + ": give earliest, latest, a time with its zone such as 2027-01-08T06:00Z, group:NAME or offsets:FILE. A stage that replaces another may also resume");
     }
 
     String text() {
@@ -72,11 +73,13 @@ record StartOption(Optional<String> topic, String where) {
                     "consumer group " + group,
                     name -> CommittedOffsets.fetch(kafka.clientConfig(), group, name).entrySet().stream()
                             .map(entry -> new StartAt.Offset(entry.getKey(), entry.getValue(), Optional.empty()))
-                            .toList());
+                            .toList(),
+                    true);
         }
         return switch (where) {
             case "earliest" -> new StartAt.Earliest();
             case "latest" -> new StartAt.Latest();
+            case "resume" -> new StartAt.Resume();
             default -> new StartAt.Time(timeOf(where).orElseThrow());
         };
     }

@@ -8,31 +8,38 @@ import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.membership.GraphLobby;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.savepoints.Cut;
+import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.ClosingNeeds;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.HeldRecords;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The side of a graph change that has the old code. Once all that the new graph needs is waiting, it stops the stages one after
- * another, each when it has read all that was sent to it. It lets the job go on if anything fails. {@link LoggedGraph} has the steps.
+ * another by a {@link DrainPlan}, each when it has read all that was sent to it. It lets the job go on if anything fails. {@link LoggedGraph} has the steps.
  */
 public final class GraphDrainer {
     private static final Logger LOG = LoggerFactory.getLogger(GraphDrainer.class);
@@ -55,6 +62,9 @@ public final class GraphDrainer {
     private int callOffs;
     private String lastFailure = "";
     private long nextAttemptNanos;
+
+    /** The offer whose last attempt found records that no drain releases. */
+    private Optional<Long> refusedOffer = Optional.empty();
 
     public GraphDrainer(LeaderContext context, HeartbeatTracker roster, GraphLobby lobby) {
         this.context = context;
@@ -124,13 +134,17 @@ public final class GraphDrainer {
 
     private Problem problemOf(Message.GraphOffer offer) {
         boolean isRefused = offer.hindrance()
-                .filter(problem -> problem.is(UpgradeProblem.GRAPH_CHANGE_REFUSED))
-                .isPresent();
+                        .filter(problem -> problem.is(UpgradeProblem.GRAPH_CHANGE_REFUSED))
+                        .isPresent()
+                || (refusedOffer.equals(Optional.of(offer.nonce()))
+                        && hindranceTo(offer.nonce()).isEmpty());
         String why = hindranceTo(offer.nonce())
                 .orElse(
                         lastFailure.isEmpty()
                                 ? "the later stages have yet to show that they keep up"
-                                : "its last attempt failed because " + lastFailure + ". It tries again");
+                                : isRefused
+                                        ? lastFailure
+                                        : "its last attempt failed because " + lastFailure + ". It tries again");
         return (isRefused ? UpgradeProblem.GRAPH_CHANGE_REFUSED : UpgradeProblem.GRAPH_CHANGE_WAITING)
                 .of(
                         context.topics().job(),
@@ -151,6 +165,7 @@ public final class GraphDrainer {
                 .hindrance()
                 .map(Problem::text)
                 .or(this::hindranceInJob)
+                .or(() -> stuckJoin(needsOf(heard.offer())))
                 .or(() -> lackOfWorkers(heard.offer()));
     }
 
@@ -173,6 +188,27 @@ public final class GraphDrainer {
         return Optional.empty();
     }
 
+    /** The job is not paused for a join that is known to be unable to finish its events. */
+    private Optional<String> stuckJoin(ClosingNeeds needs) {
+        return state.tenures().stream()
+                .filter(tenure -> tenure.isCurrent()
+                        && roster.statusOf(tenure)
+                                .flatMap(RangeStatus::problem)
+                                .filter(problem -> problem.is(TimeProblem.JOIN_WAITING))
+                                .isPresent())
+                .map(tenure -> state.layout()
+                        .inputs()
+                        .get(state.layout().stageOf(tenure.range().partition()))
+                        .stage())
+                .filter(stage -> !needs.givenUp().contains(stage))
+                .findFirst()
+                .map(HeldRecords::ofStuckJoin);
+    }
+
+    private static ClosingNeeds needsOf(Message.GraphOffer offer) {
+        return offer.needs().orElse(ClosingNeeds.NONE);
+    }
+
     /** A worker whose id is taken could not join until the old one had left, and that waits for it. */
     private Optional<String> lackOfWorkers(Message.GraphOffer offer) {
         Map<String, Code> waiting = lobby.waiting();
@@ -188,73 +224,91 @@ public final class GraphDrainer {
                                 .formatted(ready, wanted, wanted - ready, offer.version()));
     }
 
-    /** A job whose later stages are far behind is not paused at all. */
+    /** A job is not paused at all if its later stages are far behind, or hold records that the change would lose. */
     private void rehearse(long offer) {
         rehearsing = true;
-        Cut.rehearse(context, roster, timeout(), result -> {
+        DrainPlan plan = new DrainPlan(
+                context.job(),
+                needsOf(Objects.requireNonNull(offers.get(offer)).offer()),
+                state.layout().has(Feature.CLOSING_CUTS));
+        Cut.rehearse(plan.rehearsal(), context, roster, timeout(), result -> {
             rehearsing = false;
+            refusedOffer = Optional.empty();
             if (result instanceof Result.Failed<List<Checkpoint>> failed) {
-                lastFailure = failed.detail();
+                lastFailure = explain(failed, plan);
+                refusedOffer = Optional.of(offer).filter(_ -> failed.fault() == Result.Fault.REFUSED);
                 nextAttemptNanos = context.nanos() + context.failureTimeoutNanos() / 2;
             } else if (hindranceTo(offer).isEmpty()) {
                 LOG.info("Stopping the job's stages, for a change of its graph");
                 SavepointId attempt = SavepointId.of(
                         context.topics().job(), context.ports().random().nextLong());
-                // The first stage has no senders to wait for.
-                step(new LoggedGraph.Drain(offer, new Stop(attempt, 1, false), List.of()), List.of());
+                step(plan, LoggedGraph.Drain.underWay(offer, new Stop(attempt, 0, false)), new TreeMap<>());
             }
         });
     }
 
-    /** @param watermarks those of the stages that have been cut since they stopped */
-    private void step(LoggedGraph.Drain drain, List<Long> watermarks) {
-        context.decisions().decide(new ControlEvent.GraphDraining(Optional.of(drain)));
-        if (drain.isComplete()) {
-            context.decisions()
-                    .whenDurable(() -> context.ports()
-                            .loop()
-                            .schedule(
-                                    timeout().multipliedBy(2),
-                                    () -> ifStillAt(
-                                            drain,
-                                            () -> callOff("the controller with the new code did not take over"))));
+    /** @param closed the checkpoints of each stage that has been cut since it stopped */
+    private void step(DrainPlan plan, LoggedGraph.Drain before, SortedMap<Integer, List<Checkpoint>> closed) {
+        if (closed.size() == plan.steps().size()) {
+            complete(plan, before, closed);
             return;
         }
-        Stop stop = drain.stop();
-        context.decisions()
-                .whenDurable(() -> ifStillAt(
-                        drain,
-                        () -> Cut.nextStepOf(
-                                stop,
-                                context,
-                                roster,
-                                timeout(),
-                                result -> ifStillAt(drain, () -> {
-                                    switch (result) {
-                                        case Result.Failed<List<Checkpoint>> failed -> callOff(failed.detail());
-                                        case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) -> {
-                                            List<Long> all = Stream.concat(
-                                                            watermarks.stream(),
-                                                            Stream.of(highestWatermark(stop.stages() - 1, parts)))
-                                                    .toList();
-                                            step(
-                                                    stop.stages()
-                                                                    == state.layout()
-                                                                            .inputs()
-                                                                            .size()
-                                                            ? new LoggedGraph.Drain(
-                                                                    drain.offer(), stop.asFinal(List.of()), all)
-                                                            : new LoggedGraph.Drain(
-                                                                    drain.offer(), stop.withNextStage(), List.of()),
-                                                    all);
-                                        }
-                                    }
-                                }))));
+        DrainPlan.Step next = plan.steps().get(closed.size());
+        LoggedGraph.Drain drain =
+                LoggedGraph.Drain.underWay(before.offer(), before.stop().with(next.stage()));
+        Consumer<Result<List<Checkpoint>>> onCut = result -> ifStillAt(drain, () -> {
+            switch (result) {
+                case Result.Failed<List<Checkpoint>> failed -> callOff(explain(failed, plan));
+                case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) -> {
+                    closed.put(next.stage(), partsOf(next.stage(), parts));
+                    step(plan, drain, closed);
+                }
+            }
+        });
+        log(drain, () -> Cut.stepOf(drain.stop(), next.visits(), context, roster, timeout(), onCut));
     }
 
-    private long highestWatermark(int stage, List<Checkpoint> parts) {
+    private void complete(DrainPlan plan, LoggedGraph.Drain last, SortedMap<Integer, List<Checkpoint>> closed) {
+        LoggedGraph.Drain drain = new LoggedGraph.Drain(
+                last.offer(),
+                last.stop().asFinal(List.of()),
+                closed.values().stream().map(GraphDrainer::highestWatermark).toList(),
+                closed.entrySet().stream()
+                        .filter(stage -> plan.isReplaced(stage.getKey()))
+                        .flatMap(stage -> stage.getValue().stream())
+                        .map(part -> Checkpoint.empty(part.epoch(), part.range(), 0)
+                                .withSource(part.source())
+                                .withAdded(part.added()))
+                        .toList());
+        if (drain.closings().stream().anyMatch(part -> PreloadOffsets.contains(part.offset()))) {
+            callOff("a table that it replaces is still being loaded");
+            return;
+        }
+        Runnable giveUp = () -> ifStillAt(drain, () -> callOff("the controller with the new code did not take over"));
+        log(drain, () -> context.ports().loop().schedule(timeout().multipliedBy(2), giveUp));
+    }
+
+    private void log(LoggedGraph.Drain drain, Runnable then) {
+        context.decisions().decide(new ControlEvent.GraphDraining(Optional.of(drain)));
+        context.decisions().whenDurable(() -> ifStillAt(drain, then));
+    }
+
+    private static String explain(Result.Failed<?> failed, DrainPlan plan) {
+        if (failed.fault() != Result.Fault.REFUSED) {
+            return failed.detail();
+        }
+        String stage = failed.detail();
+        return plan.isJoin(stage) ? HeldRecords.ofJoinWithOneSource(stage) : HeldRecords.ofDroppedStage(stage);
+    }
+
+    private List<Checkpoint> partsOf(int stage, List<Checkpoint> parts) {
         return parts.stream()
                 .filter(part -> state.layout().stageOf(part.range().partition()) == stage)
+                .toList();
+    }
+
+    private static long highestWatermark(List<Checkpoint> parts) {
+        return parts.stream()
                 .flatMap(part -> part.segments().stream())
                 .mapToLong(SlicePosition::watermark)
                 .max()

@@ -11,6 +11,7 @@ import dev.tidewater.engine.controller.tables.InputProbe;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.ClosingNeeds;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,13 +44,20 @@ public final class GraphOfferer {
     private static final class Attempt {
         final long nonce;
         final int fromVersion;
+        final GraphDiff diff;
         final String change;
+        final ClosingNeeds needs;
         Optional<String> refusal = Optional.empty();
         Optional<NextGraph> ready = Optional.empty();
 
-        Attempt(long nonce, int fromVersion, String change) {
+        /** A refusal that follows from how the job is now, and so may come and go. */
+        Optional<String> misfit = Optional.empty();
+
+        Attempt(long nonce, int fromVersion, GraphDiff diff, String change, ClosingNeeds needs) {
             this.nonce = nonce;
             this.fromVersion = fromVersion;
+            this.diff = diff;
+            this.needs = needs;
             this.change = change;
         }
     }
@@ -79,7 +88,13 @@ public final class GraphOfferer {
     public void start(Settings settings, RpcEndpoint exchange, List<Address> controllers) {
         attempt.ifPresent(it -> {
             Message.GraphOffer offer = new Message.GraphOffer(
-                    it.nonce, orders.graphVersion(), orders.build(), it.change, hindranceTo(it), exchange.job());
+                    it.nonce,
+                    orders.graphVersion(),
+                    orders.build(),
+                    it.change,
+                    hindranceTo(it),
+                    exchange.job(),
+                    Optional.of(it.needs).filter(needs -> !needs.equals(ClosingNeeds.NONE)));
             controllers.forEach(controller -> exchange.send(controller, offer));
         });
         ports.loop().schedule(settings.heartbeatInterval(), () -> start(settings, exchange, controllers));
@@ -95,8 +110,9 @@ public final class GraphOfferer {
             attempt = Optional.empty();
         } else if (attempt.filter(it -> it.fromVersion == state.layout().graphVersion())
                 .isEmpty()) {
-            prepare(new GraphDiff(writers.getLast(), job), state.layout());
+            prepare(new GraphDiff(writers.getLast(), job, orders.starts().kindsIn(job)), state.layout());
         }
+        attempt.ifPresent(it -> it.misfit = misfitOf(it, state.layout()));
     }
 
     public boolean isOffering() {
@@ -108,7 +124,8 @@ public final class GraphOfferer {
         return state.isCreated()
                 && state.layout().inputs().stream()
                         .noneMatch(input -> input.state().isGrowing())
-                && attempt.filter(it -> state.graph()
+                && attempt.filter(it -> misfitOf(it, state.layout()).isEmpty())
+                        .filter(it -> state.graph()
                                 .drain()
                                 .filter(drain -> drain.isComplete() && drain.offer() == it.nonce)
                                 .isPresent())
@@ -128,25 +145,29 @@ public final class GraphOfferer {
     }
 
     private Optional<Problem> hindranceTo(Attempt it) {
-        if (it.ready.isPresent()) {
+        if (it.ready.isPresent() && it.misfit.isEmpty()) {
             return Optional.empty();
         }
         return Optional.of(it.refusal
+                .or(() -> it.misfit)
                 .map(why -> UpgradeProblem.GRAPH_CHANGE_REFUSED.of(topics.job(), why))
                 .orElse(UpgradeProblem.GRAPH_CHANGE_WAITING.of(
                         topics.job(), "its controller " + obstacle.current().orElse("is looking at its topics"))));
     }
 
     private void prepare(GraphDiff diff, JobTopology running) {
-        Attempt next = new Attempt(ports.random().nextLong(), running.graphVersion(), describe(diff, running));
+        Attempt next = new Attempt(
+                ports.random().nextLong(), running.graphVersion(), diff, describe(diff, running), needsOf(diff));
         attempt = Optional.of(next);
         startedMillis = Math.min(ports.loop().wallMillis(), ports.log().nowMillis());
         Consumer<String> refuse = why -> {
             LOG.error("The job cannot change to this controller's graph: {}", why);
             next.refusal = Optional.of(why);
         };
-        IntPredicate isNew = stage -> !diff.isKept(job.stages().get(stage).name());
-        diff.obstacle(orders.drops(), orders.starts().topicsIn(job))
+        // A stage that resumes takes all that is known of its input from the one that it replaces.
+        IntPredicate isNew = stage -> !diff.isKept(job.stages().get(stage).name())
+                && !diff.replacements().resumes(job.stages().get(stage).name());
+        diff.obstacle(orders.drops())
                 .ifPresentOrElse(
                         refuse,
                         () -> survey.describe(
@@ -164,6 +185,40 @@ public final class GraphOfferer {
                                                 refuse,
                                                 fresh -> next.ready = Optional.of(new NextGraph(
                                                         job, schema, orders.graphVersion(), diff, fresh))))));
+    }
+
+    private ClosingNeeds needsOf(GraphDiff diff) {
+        return new ClosingNeeds(
+                diff.toBeEmptied(orders.drops()),
+                diff.givenUp(orders.drops()),
+                job.stages().stream()
+                        .flatMap(stage -> diff.replacements().predecessorOf(stage.name()).stream())
+                        .toList());
+    }
+
+    private static Optional<String> misfitOf(Attempt it, JobTopology running) {
+        List<String> respread = it.diff.replacements().withOtherPartitioners();
+        return lackOfLevel(it.needs, running)
+                .or(() -> running.inputs().stream()
+                        .filter(input -> respread.contains(input.stage())
+                                && input.history().hasGrown())
+                        .findFirst()
+                        .map(input ->
+                                "topic %s has gained partitions, so only a stage with the partitioner of stage %s can tell which records that one has processed. Keep that partitioner"
+                                        .formatted(input.topic(), input.stage())));
+    }
+
+    private static Optional<String> lackOfLevel(ClosingNeeds needs, JobTopology running) {
+        if (needs.areMetByAnyCut() || running.has(Feature.CLOSING_CUTS)) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                "below feature level %d it could lose or repeat records of the stages %s; run 'tidewater raise-feature-level --yes' first"
+                        .formatted(
+                                Feature.CLOSING_CUTS.level(),
+                                Stream.concat(needs.emptied().stream(), needs.replaced().stream())
+                                        .distinct()
+                                        .toList()));
     }
 
     /** Gives each new stage from this one on the state that it would have in a new job. */

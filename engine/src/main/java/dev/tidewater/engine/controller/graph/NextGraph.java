@@ -8,6 +8,7 @@ import dev.tidewater.engine.controller.starts.InputSurvey;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.ProducerTags;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.GraphDiff;
@@ -15,7 +16,9 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** A graph that is ready to take the place of the job's. It lacks only what cannot be known until the job has stopped. */
 record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSurvey.Found fresh) {
@@ -33,15 +36,12 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
                 inputs.add(keep(old.inputs().get(was), input).placedAt(old.partitionOf(was, 0), input.timers()));
                 continue;
             }
-            inputs.add(input.placedAt(nextId, input.timers()));
+            NewInput added = newInput(stage, state);
+            inputs.add(added.input().placedAt(nextId, input.timers()));
             long watermark = firstWatermarkOf(job.stages().get(stage), state);
-            for (long offset : fresh.layout()
-                    .partitionsOf(stage)
-                    .mapToLong(fresh.offsets()::get)
-                    .toArray()) {
+            for (int index = 0; index < added.input().partitions(); index++) {
                 Epoch epoch = new Epoch(state.nextEpoch() + starts.size());
-                starts.add(
-                        Checkpoint.empty(epoch, Range.whole(nextId++), offset).advancedTo(offset, watermark));
+                starts.add(added.startOf(index, epoch, Range.whole(nextId++), watermark));
             }
         }
         int droppedIds =
@@ -55,6 +55,49 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
                 old.createdMillis(),
                 Optional.of(new JobTopology.Graph(version, droppedIds)));
         return new ControlEvent.GraphChanged(layout, starts, state.provenance().carriedOverTo(schema));
+    }
+
+    /** The offsets of a dropped stage mean nothing in a topic that has been created again. */
+    private NewInput newInput(int stage, ControlState state) {
+        JobTopology old = state.layout();
+        JobTopology.Input input = fresh.layout().inputs().get(stage);
+        List<Long> offsets = fresh.layout()
+                .partitionsOf(stage)
+                .mapToObj(fresh.offsets()::get)
+                .toList();
+        int was = diff.replacements()
+                .predecessorOf(input.stage())
+                .map(old::numberOf)
+                .orElse(-1);
+        if (was < 0
+                || old.inputs()
+                        .get(was)
+                        .state()
+                        .topicId()
+                        .contradicts(input.state().topicId())) {
+            return new NewInput(input, offsets, Map.of());
+        }
+        JobTopology.Input replaced = old.inputs().get(was);
+        Map<Integer, List<Checkpoint>> closings = state.graph().drain().orElseThrow().closings().stream()
+                .filter(part -> old.stageOf(part.range().partition()) == was)
+                .collect(Collectors.groupingBy(
+                        part -> old.locate(part.range().partition()).index()));
+        if (diff.replacements().resumes(input.stage())) {
+            return new NewInput(laidOutAs(replaced, input, keep(replaced, input).state()), List.of(), closings);
+        }
+        if (!replaced.history().hasGrown()) {
+            return new NewInput(input, offsets, closings);
+        }
+        InputState grown = input.state()
+                .withGrowths(replaced.state().growths())
+                .withCountsKnownUpTo(replaced.state().countsKnownUpTo())
+                .withCountUsedByAll(replaced.state().countUsedByAll());
+        return new NewInput(laidOutAs(replaced, input, grown), offsets, closings);
+    }
+
+    /** In a topic that has grown, only ranges with the same homes can tell which records the closing offsets stand for. */
+    private static JobTopology.Input laidOutAs(JobTopology.Input replaced, JobTopology.Input fresh, InputState state) {
+        return new JobTopology.Input(fresh.stage(), fresh.topic(), replaced.partitions(), fresh.timers(), state);
     }
 
     /** A stage that is at work does not wait for a new table. The join holds its records until the table has caught up. */

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.log;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Optional;
@@ -25,11 +26,17 @@ public record LoggedGraph(
     /**
      * @param offer the nonce of the offer that it is for
      * @param watermarks the highest of each stage, once all are stopped
+     * @param closings from then on too, where the ranges of the replaced stages have stopped, without their state
      */
     public record Drain(
             @Field(1) long offer,
             @Field(2) Stop stop,
-            @Field(3) List<Long> watermarks) {
+            @Field(3) List<Long> watermarks,
+            @Field(100) List<Checkpoint> closings) {
+        public static Drain underWay(long offer, Stop stop) {
+            return new Drain(offer, stop, List.of(), List.of());
+        }
+
         public boolean isComplete() {
             return stop.isFinal();
         }

@@ -12,6 +12,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.HeldCheck;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Cut {
     private static final Logger LOG = LoggerFactory.getLogger(Cut.class);
+
+    /** One stage's turn in a cut: it reads what was sent to it, commits, and publishes its outputs. */
+    public record Visit(int stage, Optional<HeldCheck> held) {
+        public static Visit plain(int stage) {
+            return new Visit(stage, Optional.empty());
+        }
+    }
 
     private final LeaderContext context;
     private final ControlState state;
@@ -81,13 +90,23 @@ public final class Cut {
 
     static void make(
             LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, true, Optional.empty(), timeout, then).cutStage(0);
+        new Cut(context, roster, true, Optional.empty(), timeout, then)
+                .visit(firstStages(context.job().stages().size()));
     }
 
     /** Goes through the same steps and pauses nothing, to learn whether the later stages would drain in time. */
-    public static void rehearse(
-            LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, Optional.empty(), timeout, then).cutStage(0);
+    static void rehearse(LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
+rehearse(firstStages(context.job().stages().size()), context, roster, timeout, then);
+}
+
+/** The same with these visits. It can fail as {@link #stepOf} does. */
+public static void rehearse(
+            List<Visit> visits,
+            LeaderContext context,
+            HeartbeatTracker roster,
+            Duration timeout,
+            Consumer<Result<List<Checkpoint>>> then) {
+        new Cut(context, roster, false, Optional.empty(), timeout, then).visit(visits);
     }
 
     /** Cuts the stages that have been stopped, and has the next one, if there is one, read its input to the end. */
@@ -97,26 +116,33 @@ public final class Cut {
             HeartbeatTracker roster,
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, Optional.of(stop), timeout, then).cutStage(0);
+        new Cut(context, roster, false, Optional.of(stop), timeout, then)
+                .visit(firstStages(
+                        Math.min(stop.stages() + 1, context.job().stages().size())));
     }
 
-    /** As {@link #upTo}, for a caller that has cut the stages before the last stopped one already, and needs no checkpoints of them. */
-    public static void nextStepOf(
+    /** As {@link #upTo}, for a caller that chooses the stages. It fails as {@code REFUSED}, with a stage's name, if that reports held records. */
+    public static void stepOf(
             Stop stop,
+            List<Visit> visits,
             LeaderContext context,
             HeartbeatTracker roster,
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, Optional.of(stop), timeout, then).cutStage(Math.max(0, stop.stages() - 1));
+        new Cut(context, roster, false, Optional.of(stop), timeout, then).visit(visits);
     }
 
-    private void cutStage(int index) {
-        List<Stage<?, ?>> stages = context.job().stages();
-        if (index == stages.size() || stop.filter(it -> index > it.stages()).isPresent()) {
+    private static List<Visit> firstStages(int count) {
+        return IntStream.range(0, count).mapToObj(Visit::plain).toList();
+    }
+
+    private void visit(List<Visit> visits) {
+        if (visits.isEmpty()) {
             this.<Address, Response.Ready>askEach(List.copyOf(pausedWorkers), this::resume, _ -> finish());
             return;
         }
-        Stage<?, ?> stage = stages.get(index);
+        int index = visits.getFirst().stage();
+        Stage<?, ?> stage = context.job().stages().get(index);
         List<Integer> partitions = state.layout().partitionsOf(index).boxed().toList();
         boolean pause = mayPause && stage.outputs().stream().anyMatch(Output::isInternal);
         this.<Integer, Long>askEach(
@@ -132,10 +158,11 @@ public final class Cut {
                         answer.accept(Result.ok(0L));
                     }
                 },
-                ends -> cutAt(partitions, ends, pause, () -> cutStage(index + 1)));
+                ends -> cutAt(
+                        visits.getFirst(), partitions, ends, pause, () -> visit(visits.subList(1, visits.size()))));
     }
 
-    private void cutAt(List<Integer> partitions, List<Long> ends, boolean pause, Runnable next) {
+    private void cutAt(Visit visit, List<Integer> partitions, List<Long> ends, boolean pause, Runnable next) {
         Map<Term, List<Request.Reach>> reaches = new TreeMap<>();
         for (int i = 0; i < partitions.size(); i++) {
             for (EpochState tenure :
@@ -161,7 +188,7 @@ public final class Cut {
                     }
                     context.ask(
                             owner,
-                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis(), stop),
+                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis(), stop, visit.held()),
                             Response.Parts.class,
                             timeout,
                             result -> answer.accept(
@@ -172,6 +199,12 @@ public final class Cut {
                                             : result));
                 },
                 answers -> {
+                    if (answers.stream().anyMatch(Response.Parts::holdsRecords)) {
+                        fail(
+                                Result.Fault.REFUSED,
+                                context.job().stages().get(visit.stage()).name());
+                        return;
+                    }
                     answers.forEach(answer -> parts.addAll(answer.checkpoints()));
                     next.run();
                 });
@@ -223,9 +256,13 @@ public final class Cut {
     }
 
     private void fail(String why) {
+        fail(Result.Fault.UNAVAILABLE, why);
+    }
+
+    private void fail(Result.Fault fault, String why) {
         over = true;
         List.copyOf(pausedWorkers).forEach(worker -> resume(worker, _ -> {}));
-        then.accept(Result.failed(Result.Fault.UNAVAILABLE, why));
+        then.accept(Result.failed(fault, why));
     }
 
     /** The first failure ends the attempt. */

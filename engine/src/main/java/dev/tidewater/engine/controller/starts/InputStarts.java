@@ -2,11 +2,11 @@ package dev.tidewater.engine.controller.starts;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.storage.schema.StartKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 
 /**
  * What an operator has said about where inputs start.
@@ -22,12 +22,21 @@ public record InputStarts(Map<String, StartAt> byTopic, Optional<StartAt> forStr
                 : Optional.ofNullable(byTopic.get(stage.input())).or(() -> forStreams.filter(_ -> !stage.readsTable()));
     }
 
-    /** The inputs of a job that have been given a start. */
-    public Set<String> topicsIn(Job job) {
-        return job.stages().stream()
-                .filter(stage -> of(stage).isPresent())
-                .map(Stage::input)
-                .collect(Collectors.toSet());
+    /** By name, for the stages of a job that have been given a start. */
+    public Map<String, StartKind> kindsIn(Job job) {
+        Map<String, StartKind> kinds = new TreeMap<>();
+        job.stages().forEach(stage -> of(stage).ifPresent(start -> kinds.put(stage.name(), kindOf(start))));
+        return kinds;
+    }
+
+    private static StartKind kindOf(StartAt start) {
+        return switch (start) {
+            case StartAt.Earliest _ -> StartKind.EARLIEST;
+            case StartAt.Latest _ -> StartKind.MOVING;
+            case StartAt.Resume _ -> StartKind.RESUME;
+            case StartAt.Time _ -> StartKind.FIXED;
+            case StartAt.Offsets offsets -> offsets.isOfGroup() ? StartKind.MOVING : StartKind.FIXED;
+        };
     }
 
     /** Why it does not fit a job, if it does not. */

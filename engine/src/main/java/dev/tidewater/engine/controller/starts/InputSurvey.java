@@ -135,6 +135,10 @@ public final class InputSurvey {
         switch (start) {
             case StartAt.Earliest _ ->
                 then.accept(extents.stream().map(Log.Extent::start).toList());
+            case StartAt.Resume _ ->
+                onRefused.accept(
+                        "--start %s=resume is for a change of the graph, in which a new stage replaces a dropped one. Give another start"
+                                .formatted(partitions.getFirst().topic()));
             case StartAt.Latest _ ->
                 then.accept(extents.stream().map(Log.Extent::end).toList());
             case StartAt.Time(long millis)

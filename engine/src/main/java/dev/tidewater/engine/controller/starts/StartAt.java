@@ -12,6 +12,9 @@ public sealed interface StartAt {
     /** After the records that are there now. */
     record Latest() implements StartAt {}
 
+    /** Where the stage stops that has been reading the topic, and that a change of the graph drops. */
+    record Resume() implements StartAt {}
+
     /** At each partition's first record with this Kafka timestamp or a later one. */
     record Time(long millis) implements StartAt {}
 
@@ -20,8 +23,14 @@ public sealed interface StartAt {
      *
      * @param source names that in a message
      * @param lookUp is given the topic, and may block
+     * @param isOfGroup whether they are a consumer group's, and so may move on after they have been looked up
      */
-    record Offsets(String source, LookUp lookUp) implements StartAt {}
+    record Offsets(String source, LookUp lookUp, boolean isOfGroup) implements StartAt {
+        /** From a file. */
+        public Offsets(String source, LookUp lookUp) {
+            this(source, lookUp, false);
+        }
+    }
 
     /** Finds the offsets of one topic. */
     interface LookUp {

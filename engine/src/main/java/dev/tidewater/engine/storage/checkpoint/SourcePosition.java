@@ -106,6 +106,14 @@ public record SourcePosition(
                 .toList();
     }
 
+    /** The same offsets, for a stage with an event time of its own. */
+    public SourcePosition withTimeBegunAt(long first) {
+        List<SlicePosition> ahead = leads.stream()
+                .map(lead -> new SlicePosition(lead.slice(), lead.offset(), first))
+                .toList();
+        return new SourcePosition(offset, first, ahead, readEnds, List.of(), unreadSinceMillis, loadEnd);
+    }
+
     /** A slice in order, cut at the bounds of these. */
     static Stream<Slice> cut(Slice slice, List<SlicePosition> leads) {
         TreeSet<Integer> bounds = new TreeSet<>(List.of(slice.from(), slice.until()));

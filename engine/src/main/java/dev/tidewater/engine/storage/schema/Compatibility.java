@@ -178,6 +178,9 @@ public final class Compatibility {
             return abandoned.contains(written.name())
                     ? Optional.empty()
                     : Optional.of("does not declare " + state
+                            + (HeldRecords.waitIn(written.name())
+                                    ? ", which holds records whose results are yet to come"
+                                    : "")
                             + "; list it in keeping(...), or leave its operator's name and windows as they were, or drop it with --abandon-state "
                             + written.name());
         }
@@ -217,7 +220,7 @@ public final class Compatibility {
                                 .formatted(state, read.values().written(), stored.written())));
     }
 
-    private static Optional<String> unreadableRecords(StageSchema reader, StageSchema writer) {
+    static Optional<String> unreadableRecords(StageSchema reader, StageSchema writer) {
         return writer.records()
                 .filter(sent -> reader.records()
                         .filter(formats -> formats.canRead(sent))

@@ -6,10 +6,10 @@ import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -23,18 +23,50 @@ public final class GraphDiff {
 
     private static final Pattern SIDES = Pattern.compile("\\[(.*?)] with \\[(.*?)]");
 
+    /** The groups of {@link #SIDES}. A join's table is on the right. */
+    private static final int LEFT = 1;
+
+    private static final int RIGHT = 2;
+
     /** The parts of a job that a change keeps, adds and drops, each in a few words. */
     public record Parts(List<String> kept, List<String> added, List<String> dropped) {}
 
     private final JobSchema before;
     private final JobSchema after;
     private final Job job;
+    private final Replacements replacements;
 
-    /** @param job the new code */
-    public GraphDiff(JobSchema running, Job job) {
+    /**
+     * @param job the new code
+     * @param starts by stage, for those of which an operator has said where to start
+     */
+    public GraphDiff(JobSchema running, Job job, Map<String, StartKind> starts) {
         this.before = running;
         this.after = JobSchema.of(job, List.of());
         this.job = job;
+        this.replacements = new Replacements(before, after, starts);
+    }
+
+    public Replacements replacements() {
+        return replacements;
+    }
+
+    /** The dropped stages whose held records an operator has agreed to lose. */
+    public List<String> givenUp(List<String> agreedDrops) {
+        return before.stageNames().stream()
+                .filter(stage -> !isKept(stage) && agreedDrops.contains(stage + HeldRecords.HELD))
+                .toList();
+    }
+
+    /** The other stages that may hold records which the new graph could not finish. */
+    public List<String> toBeEmptied(List<String> agreedDrops) {
+        return before.stages().stream()
+                .filter(was -> after.stageNamed(was.name())
+                        .map(now -> !HeldRecords.carryOver(was, now))
+                        .orElseGet(() -> HeldRecords.mayBeIn(was)))
+                .map(StageSchema::name)
+                .filter(stage -> !givenUp(agreedDrops).contains(stage))
+                .toList();
     }
 
     /** If not, workers of both versions can work side by side. */
@@ -66,7 +98,8 @@ public final class GraphDiff {
     /** The kept stages that a stage's records reach. */
     public List<String> keptAfter(String stage) {
         return after.stageNames().stream()
-                .filter(other -> isKept(other) && upstreamOf(other, after).contains(stage))
+                .filter(other ->
+                        isKept(other) && Wiring.upstreamOf(other, after).contains(stage))
                 .toList();
     }
 
@@ -74,24 +107,22 @@ public final class GraphDiff {
      * Why the change must not be made, if it must not.
      *
      * @param agreedDrops see {@link #drops}
-     * @param startedTopics the inputs for which an operator has said where to start
      */
-    public Optional<String> obstacle(List<String> agreedDrops, Set<String> startedTopics) {
+    public Optional<String> obstacle(List<String> agreedDrops) {
         return job.stages().stream()
-                .flatMap(stage ->
-                        obstacleIn(stage, startedTopics).map(why -> "its stage " + stage.name() + " " + why).stream())
+                .flatMap(stage -> obstacleIn(stage).map(why -> "its stage " + stage.name() + " " + why).stream())
                 .findFirst()
                 .or(() -> missingConsent(agreedDrops));
     }
 
-    private Optional<String> obstacleIn(Stage<?, ?> stage, Set<String> startedTopics) {
+    private Optional<String> obstacleIn(Stage<?, ?> stage) {
         String name = stage.name();
-        return (isKept(name) ? obstacleInKept(name) : obstacleInNew(name, startedTopics)).or(() -> missingRows(stage));
+        return (isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name)).or(() -> missingRows(stage));
     }
 
     private Optional<String> obstacleInKept(String stage) {
-        Wiring was = wiringOf(stage, before);
-        Wiring now = wiringOf(stage, after);
+        Wiring was = Wiring.of(stage, before);
+        Wiring now = Wiring.of(stage, after);
         if (!now.hasTheSourceOf(was)) {
             return Optional.of(
                     "reads %s, but its state and offsets are those of %s. Put that back, or give the stage a new name to start it empty"
@@ -102,68 +133,111 @@ public final class GraphDiff {
                     "would lose its event time, and timers that wait for that would never fire. Give eventTime(...) to every input that leads to it");
         }
         // A new stage can be started at this one's watermark. A kept one has its own, and may hold older records.
-        return upstreamOf(stage, after).stream()
+        return Wiring.upstreamOf(stage, after).stream()
                 .filter(sender -> was.hasEventTime()
                         && isKept(sender)
-                        && !upstreamOf(stage, before).contains(sender))
+                        && !Wiring.upstreamOf(stage, before).contains(sender))
                 .findFirst()
                 .map(
                         "would begin to get records from stage %s, whose watermark may be behind its own, so they would be late. Give one of the two a new name to start it empty"
                                 ::formatted)
-                .or(() -> swappedSides(stage));
-    }
-
-    private Optional<String> obstacleInNew(String stage, Set<String> startedTopics) {
-        Wiring now = wiringOf(stage, after);
-        return before.stageNames().stream()
-                .filter(old -> !isKept(old)
-                        && wiringOf(old, before).topic().equals(now.topic())
-                        && wiringOf(old, before).isInternal() == now.isInternal())
-                .filter(_ -> now.isInternal() || !startedTopics.contains(now.topic()))
-                .findFirst()
-                .map(old ->
-                        "is new, and reads %s, which stage %s has been reading. To keep that stage's state and offsets, say named(\"%s\"). To start afresh, %s"
-                                .formatted(
-                                        now.topic(),
-                                        old,
-                                        old,
-                                        now.isInternal()
-                                                ? "give the internal topic a new name too"
-                                                : "say where with --start " + now.topic() + "=WHERE"));
+                .or(() -> swappedSides(stage))
+                .or(() -> staleRows(stage));
     }
 
     /** Each join keeps its own copy of a table, and a kept stage has passed its rows on already. */
     private Optional<String> missingRows(Stage<?, ?> join) {
-        Set<String> earlier = isKept(join.name()) ? upstreamOf(join.name(), before) : Set.of();
+        Set<String> earlier = isKept(join.name()) ? Wiring.upstreamOf(join.name(), before) : Set.of();
         return job.sendersTo(join).stream()
                 .filter(sender -> join.takesOnlyRowsFrom(sender)
                         || (join.tableLookup() != null
                                 && join.tableLookup().sides().table().contains(sender.name())))
-                .flatMap(sender -> withUpstream(List.of(sender.name()), after).stream())
-                .filter(source -> isKept(source) && !earlier.contains(source))
+                .flatMap(sender -> Wiring.withUpstream(List.of(sender.name()), after).stream())
+                .flatMap(source -> replacements.formerSelfOf(source).stream())
+                .filter(source -> !earlier.contains(source))
                 .findFirst()
                 .map(
                         "would join with a table that lacks all the rows which stage %s has read so far. Read that topic a second time for this join, under another name that you give with named(...)"
                                 ::formatted);
     }
 
-    private Optional<String> swappedSides(String stage) {
-        Matcher was = SIDES.matcher(before.stageNamed(stage).orElseThrow().sides());
-        Matcher now = SIDES.matcher(after.stageNamed(stage).orElseThrow().sides());
-        if (!was.find() || !now.find()) {
+    /** The rows are the join's state, and nothing would ever change or delete those of a source that is gone. */
+    private Optional<String> staleRows(String stage) {
+        List<String> rows = HeldRecords.rowsOf(after.stageNamed(stage).orElseThrow());
+        if (HeldRecords.rowsOf(before.stageNamed(stage).orElseThrow()).stream().noneMatch(rows::contains)) {
             return Optional.empty();
         }
-        for (int side = 1; side <= 2; side++) {
-            Set<String> crossed = withUpstream(Wiring.namesIn(now.group(side)), after);
-            crossed.retainAll(withUpstream(Wiring.namesIn(was.group(3 - side)), before));
-            crossed.removeAll(withUpstream(Wiring.namesIn(was.group(side)), before));
-            if (!crossed.isEmpty()) {
+        List<String> continued = sourcesOf(stage, RIGHT, after).stream()
+                .flatMap(source -> replacements.formerSelfOf(source).stream())
+                .toList();
+        return sourcesOf(stage, RIGHT, before).stream()
+                .filter(source -> !continued.contains(source))
+                .findFirst()
+                .map(source -> {
+                    String topic = Wiring.of(source, before).topic();
+                    return "would go on joining with the rows from stage %s, which no longer feeds its table. Give the join a new name to start it empty%s"
+                            .formatted(
+                                    source,
+                                    !isKept(source)
+                                                    && topicsOf(stage, RIGHT, after)
+                                                            .contains(topic)
+                                            ? ", or give --start " + topic + "=resume"
+                                            : "");
+                });
+    }
+
+    /** It goes by topics too, since the stages that read them may have been renamed. */
+    private Optional<String> swappedSides(String stage) {
+        for (int side = LEFT; side <= RIGHT; side++) {
+            int other = LEFT + RIGHT - side;
+            if (hasCrossed(
+                            feedersOf(stage, side, after),
+                            feedersOf(stage, side, before),
+                            feedersOf(stage, other, before))
+                    || hasCrossed(
+                            topicsOf(stage, side, after),
+                            topicsOf(stage, side, before),
+                            topicsOf(stage, other, before))) {
                 return Optional.of(
                         "joins %s, but the state is that of one which joins %s; put the sides back in that order"
-                                .formatted(now.group(), was.group()));
+                                .formatted(
+                                        sidesOf(stage, after).orElseThrow().group(),
+                                        sidesOf(stage, before).orElseThrow().group()));
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean hasCrossed(List<String> now, List<String> wasHere, List<String> wasOpposite) {
+        return now.stream().anyMatch(each -> wasOpposite.contains(each) && !wasHere.contains(each));
+    }
+
+    private static Optional<MatchResult> sidesOf(String stage, JobSchema schema) {
+        return SIDES.matcher(schema.stageNamed(stage).orElseThrow().sides())
+                .results()
+                .findFirst();
+    }
+
+    /** The stages whose records reach one side of a stage. There are none unless it has two. */
+    private static List<String> feedersOf(String stage, int side, JobSchema schema) {
+        return sidesOf(stage, schema)
+                .map(sides -> List.copyOf(Wiring.withUpstream(Wiring.namesIn(sides.group(side)), schema)))
+                .orElse(List.of());
+    }
+
+    /** Those of them that read the job's inputs. */
+    private static List<String> sourcesOf(String stage, int side, JobSchema schema) {
+        List<String> feeders = feedersOf(stage, side, schema);
+        return schema.stageNames().stream()
+                .filter(feeders::contains)
+                .filter(feeder -> !Wiring.of(feeder, schema).isInternal())
+                .toList();
+    }
+
+    private static List<String> topicsOf(String stage, int side, JobSchema schema) {
+        return sourcesOf(stage, side, schema).stream()
+                .map(source -> Wiring.of(source, schema).topic())
+                .toList();
     }
 
     private Optional<String> missingConsent(List<String> agreedDrops) {
@@ -198,25 +272,5 @@ public final class GraphDiff {
         }
         outputs.forEach(topic -> parts.add("output " + topic));
         return parts;
-    }
-
-    private static Wiring wiringOf(String stage, JobSchema schema) {
-        return Wiring.of(schema.stageNamed(stage).orElseThrow());
-    }
-
-    /** The stages whose records reach this one, directly or through others. */
-    private static Set<String> upstreamOf(String stage, JobSchema schema) {
-        return withUpstream(wiringOf(stage, schema).senders(), schema);
-    }
-
-    /** Senders come before their readers, so one pass from the end finds them all. */
-    private static Set<String> withUpstream(List<String> stages, JobSchema schema) {
-        Set<String> found = new TreeSet<>(stages);
-        for (StageSchema stage : schema.stages().reversed()) {
-            if (found.contains(stage.name())) {
-                found.addAll(Wiring.of(stage).senders());
-            }
-        }
-        return found;
     }
 }

@@ -2,6 +2,8 @@ package dev.tidewater.engine.storage.schema;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,6 +28,26 @@ record Wiring(String topic, Optional<String> partitioner, List<String> senders, 
         return words.group("internal") == null
                 ? new Wiring(words.group("topic"), Optional.of(words.group("partitioner")), List.of(), hasEventTime)
                 : new Wiring(words.group("internal"), Optional.empty(), namesIn(words.group("senders")), hasEventTime);
+    }
+
+    static Wiring of(String stage, JobSchema schema) {
+        return of(schema.stageNamed(stage).orElseThrow());
+    }
+
+    /** The stages whose records reach this one, directly or through others. */
+    static Set<String> upstreamOf(String stage, JobSchema schema) {
+        return withUpstream(of(stage, schema).senders(), schema);
+    }
+
+    /** Senders come before their readers, so one pass from the end finds them all. */
+    static Set<String> withUpstream(List<String> stages, JobSchema schema) {
+        Set<String> found = new TreeSet<>(stages);
+        for (JobSchema.StageSchema stage : schema.stages().reversed()) {
+            if (found.contains(stage.name())) {
+                found.addAll(of(stage).senders());
+            }
+        }
+        return found;
     }
 
     /** @param list as {@link List#toString} writes it, without the brackets */

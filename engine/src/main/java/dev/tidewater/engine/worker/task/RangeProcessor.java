@@ -165,6 +165,10 @@ public final class RangeProcessor {
         return progress;
     }
 
+    public Holding holding() {
+        return timers == null ? Holding.NONE : timers.holding();
+    }
+
     /** Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
         if (outputSchemas.areAwaited() || home.isBlocked() || awaitsTables()) {

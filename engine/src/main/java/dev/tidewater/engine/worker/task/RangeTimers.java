@@ -15,6 +15,7 @@ import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.commit.ChangedCells;
 import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.timers.TimerQueue;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -65,6 +66,19 @@ final class RangeTimers {
     /** The next in processing time, due or not, unless that is still to be loaded. */
     Optional<Timer> peek() {
         return processingTime.firstDue(Long.MAX_VALUE - 1).map(KeyedTimer::timer);
+    }
+
+    /** Whatever is held has a timer to release it. Outside a join, any timer in event time is taken for one of those. */
+    Holding holding() {
+        TimerQueue releases = join == null ? eventTime : processingTime;
+        Optional<Timer> first = releases.firstDue(Long.MAX_VALUE - 1).map(KeyedTimer::timer);
+        if (first.isEmpty()) {
+            return releases.earliestMillis() == Long.MAX_VALUE ? Holding.NONE : Holding.UNKNOWN;
+        }
+        boolean isSweep = first.flatMap(JoinTimer::of)
+                .filter(timer -> timer.kind() == JoinTimer.Kind.SWEEP)
+                .isPresent();
+        return join != null && isSweep && !join.holdsEvents() ? Holding.NONE : Holding.SOME;
     }
 
     /** While this is so, no event may be applied. */

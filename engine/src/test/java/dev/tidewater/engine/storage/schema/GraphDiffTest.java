@@ -14,7 +14,8 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -44,11 +45,13 @@ class GraphDiffTest {
         Job renamed =
                 job(pipeline -> counted("count", pipeline.from(reading("in").named("new"))));
 
-        assertThat(diff(COUNTING, renamed).obstacle(List.of("in"), Set.of()).orElseThrow())
+        assertThat(diff(COUNTING, renamed).obstacle(List.of("in")).orElseThrow())
                 .contains("named(\"in\")", "--start in=WHERE");
-        assertThat(diff(COUNTING, renamed).obstacle(List.of(), Set.of("in")).orElseThrow())
+        assertThat(diff(COUNTING, renamed, Map.of("new", StartKind.EARLIEST))
+                        .obstacle(List.of())
+                        .orElseThrow())
                 .endsWith("give --drop in");
-        assertThat(diff(COUNTING, renamed).obstacle(List.of("in"), Set.of("in")))
+        assertThat(diff(COUNTING, renamed, Map.of("new", StartKind.EARLIEST)).obstacle(List.of("in")))
                 .isEmpty();
     }
 
@@ -119,6 +122,95 @@ class GraphDiffTest {
         assertThat(obstacle(direct, swapped)).contains("put the sides back");
     }
 
+    @Test
+    void aKeptJoinDoesNotKeepTheRowsOfATableThatIsGone() {
+        Job running = joining("priced", reading("rows"));
+
+        assertThat(obstacle(running, joining("priced", reading("others")), Map.of()))
+                .contains("the rows from stage rows")
+                .endsWith("Give the join a new name to start it empty");
+        assertThat(obstacle(running, joining("renamed", reading("others")), Map.of()))
+                .isEmpty();
+    }
+
+    @Test
+    void norDoesAJoinAsOf() {
+        Function<String, Job> asOf = table -> job(pipeline -> pipeline.from(timed("in"))
+                .byKey()
+                .joinAsOf("priced", pipeline.table(timed(table)), (value, _) -> value));
+
+        assertThat(obstacle(asOf.apply("rows"), asOf.apply("others"), Map.of())).contains("the rows from stage rows");
+    }
+
+    @Test
+    void aRenamedTableResumesForAKeptJoinAndIsReadAfreshForANewOne() {
+        Job running = joining("priced", reading("rows"));
+        Job kept = joining("priced", reading("rows").named("new"));
+        Job renamed = joining("renamed", reading("rows").named("new"));
+
+        assertThat(obstacle(running, kept, Map.of("new", StartKind.EARLIEST))).contains("--start rows=resume");
+        assertThat(obstacle(running, kept, Map.of("new", StartKind.MOVING))).contains("--start rows=resume");
+        assertThat(obstacle(running, kept, Map.of("new", StartKind.RESUME))).isEmpty();
+        assertThat(obstacle(running, renamed, Map.of("new", StartKind.RESUME))).contains("lacks all the rows");
+        assertThat(obstacle(running, renamed, Map.of("new", StartKind.EARLIEST)))
+                .isEmpty();
+    }
+
+    @Test
+    void renamedStagesDoNotHideThatTheSidesOfAConnectHaveChangedPlaces() {
+        Job running = job(pipeline -> met(pipeline.from(reading("a")), pipeline.from(reading("b"))));
+        BiFunction<String, String, Job> renamed = (left, right) -> job(pipeline -> met(
+                pipeline.from(reading(left).named("x")),
+                pipeline.from(reading(right).named("y"))));
+        Map<String, StartKind> starts = Map.of("x", StartKind.RESUME, "y", StartKind.RESUME);
+
+        assertThat(obstacle(running, renamed.apply("a", "b"), starts)).isEmpty();
+        assertThat(obstacle(running, renamed.apply("b", "a"), starts)).contains("put the sides back");
+    }
+
+    @Test
+    void aRenamedTableOfErasuresDoesNotEraseKeysASecondTime() {
+        Function<String, Job> erasing = stage -> job(pipeline -> pipeline.from(timed("in"))
+                .byKey()
+                .erasedBy(pipeline.table(timed("gone").named(stage)))
+                .reduce("last", (_, value) -> value));
+
+        assertThat(obstacle(erasing.apply("old"), erasing.apply("new"), Map.of("new", StartKind.EARLIEST)))
+                .contains("would send stage last the records of gone", "--start gone=resume");
+        assertThat(obstacle(erasing.apply("old"), erasing.apply("new"), Map.of("new", StartKind.RESUME)))
+                .isEmpty();
+    }
+
+    @Test
+    void onlyAStageThatReplacesAnotherCanResume() {
+        assertThat(obstacle(COUNTING, joining("priced", reading("rows")), Map.of("rows", StartKind.RESUME)))
+                .contains("no dropped stage has been reading rows");
+    }
+
+    @Test
+    void aKeptJoinMustBeEmptiedOnlyIfNewCodeCouldNotFinishItsEvents() {
+        Job running = joining("priced", reading("rows"));
+        Job numeric = job(pipeline -> pipeline.from(reading("in"))
+                .map(Long::parseLong)
+                .byKey(Codecs.LONG)
+                .join("priced", pipeline.table(reading("rows")), (value, _) -> "" + value));
+        Job timed = job(pipeline -> joined("priced", pipeline.from(timed("in")), pipeline.table(timed("rows"))));
+
+        assertThat(diff(running, running).toBeEmptied(List.of())).isEmpty();
+        assertThat(diff(running, numeric).toBeEmptied(List.of("priced:held"))).containsExactly("priced");
+        assertThat(diff(running, timed).toBeEmptied(List.of())).containsExactly("priced");
+        JobSchema saved = JobSchema.of(running, List.of());
+        assertThat(List.of(numeric, timed, joining("renamed", reading("rows")), joining("priced", reading("others"))))
+                .as("a savepoint cannot be emptied, so it is not restored into such code")
+                .map(next -> JobSchema.of(next, List.of()))
+                .allMatch(heir -> Compatibility.ofState(heir, List.of(saved.inheritedBy(heir)))
+                        .isPresent());
+    }
+
+    private static Job joining(String name, Stage.Builder<String, String> table) {
+        return job(pipeline -> joined(name, pipeline.from(reading("in")), pipeline.table(table)));
+    }
+
     private static Flow<String, String> met(Flow<String, String> left, Flow<String, String> right) {
         return left.byKey(Codecs.STRING).connect(right.byKey(Codecs.STRING)).process("met", (_, _, _, _) -> {});
     }
@@ -147,10 +239,20 @@ class GraphDiffTest {
     }
 
     private static GraphDiff diff(Job running, Job next) {
-        return new GraphDiff(JobSchema.of(running, List.of()), next);
+        return diff(running, next, Map.of());
+    }
+
+    private static GraphDiff diff(Job running, Job next, Map<String, StartKind> starts) {
+        return new GraphDiff(JobSchema.of(running, List.of()), next, starts);
+    }
+
+    /** With consent to every drop. */
+    private static String obstacle(Job running, Job next, Map<String, StartKind> starts) {
+        GraphDiff diff = diff(running, next, starts);
+        return diff.obstacle(diff.drops()).orElse("");
     }
 
     private static String obstacle(Job running, Job next) {
-        return diff(running, next).obstacle(List.of(), Set.of()).orElse("");
+        return diff(running, next).obstacle(List.of()).orElse("");
     }
 }

@@ -1,0 +1,109 @@
+package dev.tidewater.engine.storage.schema;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The new stages of a graph that take over the topics of dropped ones, and where they may start. */
+public final class Replacements {
+    private final JobSchema before;
+    private final JobSchema after;
+    private final Map<String, StartKind> starts;
+
+    Replacements(JobSchema before, JobSchema after, Map<String, StartKind> starts) {
+        this.before = before;
+        this.after = after;
+        this.starts = starts;
+    }
+
+    /** The dropped stage, if there is one, of whose records this stage must read none again. */
+    public Optional<String> predecessorOf(String stage) {
+        StartKind start = starts.getOrDefault(stage, StartKind.EARLIEST);
+        return candidatesFor(stage).stream().findFirst().filter(old -> switch (start) {
+            case EARLIEST -> false;
+            case FIXED -> keptAfterBoth(old, stage).isPresent();
+            case MOVING, RESUME -> true;
+        });
+    }
+
+    /** Whether a stage goes on exactly where a dropped one stops. */
+    public boolean resumes(String stage) {
+        return starts.get(stage) == StartKind.RESUME && predecessorOf(stage).isPresent();
+    }
+
+    /** The predecessors that spread their keys in another way than the stages which follow them. */
+    public List<String> withOtherPartitioners() {
+        return after.stageNames().stream()
+                .flatMap(stage ->
+                        predecessorOf(stage)
+                                .filter(old -> !Wiring.of(old, before).hasTheSourceOf(Wiring.of(stage, after)))
+                                .stream())
+                .toList();
+    }
+
+    /** The stage of the old graph whose reading this one continues: itself if it is kept, or the one that it resumes. */
+    Optional<String> formerSelfOf(String stage) {
+        return isNew(stage) ? predecessorOf(stage).filter(_ -> resumes(stage)) : Optional.of(stage);
+    }
+
+    /** Why a new stage must not start as it was told to, if it must not. */
+    Optional<String> obstacleTo(String stage) {
+        Wiring now = Wiring.of(stage, after);
+        StartKind start = starts.get(stage);
+        List<String> candidates = candidatesFor(stage);
+        if (candidates.isEmpty()) {
+            return Optional.of("is to resume, but no dropped stage has been reading %s. Give it another --start"
+                            .formatted(now.topic()))
+                    .filter(_ -> start == StartKind.RESUME);
+        }
+        String old = candidates.getFirst();
+        if (start == null) {
+            return Optional.of(
+                    "is new, and reads %s, which stage %s has been reading. To keep that stage's state and offsets, say named(\"%s\"). To start afresh, %s"
+                            .formatted(
+                                    now.topic(),
+                                    old,
+                                    old,
+                                    now.isInternal()
+                                            ? "give the internal topic a new name too"
+                                            : "say where with --start %1$s=WHERE. --start %1$s=resume goes on exactly where that stage stops"
+                                                    .formatted(now.topic())));
+        }
+        if (candidates.size() > 1 && predecessorOf(stage).isPresent()) {
+            return Optional.of(
+                    "could follow any of the stages %s, which stop at different offsets of %s. Drop them in separate changes"
+                            .formatted(candidates, now.topic()));
+        }
+        return keptAfterBoth(old, stage)
+                .filter(_ -> start == StartKind.EARLIEST)
+                .map(kept ->
+                        "would send stage %1$s the records of %2$s that it has had from stage %3$s already. Give --start %2$s=resume, or give %1$s a new name to start it empty"
+                                .formatted(kept, now.topic(), old));
+    }
+
+    /** The dropped stages with a new stage's topic. Those that led to the same kept stage count before all others. */
+    private List<String> candidatesFor(String stage) {
+        Wiring now = Wiring.of(stage, after);
+        List<String> all = before.stageNames().stream()
+                .filter(old -> isNew(stage) && after.stageNamed(old).isEmpty())
+                .filter(old -> Wiring.of(old, before).topic().equals(now.topic())
+                        && Wiring.of(old, before).isInternal() == now.isInternal())
+                .toList();
+        List<String> alike = all.stream()
+                .filter(old -> keptAfterBoth(old, stage).isPresent())
+                .toList();
+        return alike.isEmpty() ? all : alike;
+    }
+
+    private Optional<String> keptAfterBoth(String old, String stage) {
+        return after.stageNames().stream()
+                .filter(kept -> !isNew(kept)
+                        && Wiring.upstreamOf(kept, before).contains(old)
+                        && Wiring.upstreamOf(kept, after).contains(stage))
+                .findFirst();
+    }
+
+    private boolean isNew(String stage) {
+        return before.stageNamed(stage).isEmpty();
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tidewater.engine.storage.schema;
+
+/** What a start that an operator has given means for a stage that takes over the topic of a dropped one. */
+public enum StartKind {
+    /** It asks for the whole topic again. */
+    EARLIEST,
+
+    /** A time or a file of offsets, which may ask for some of the topic again. */
+    FIXED,
+
+    /** The topic's end or a group's offsets. It is looked up while the dropped stage still reads on, and asks for nothing again. */
+    MOVING,
+
+    /** Exactly where the dropped stage stops. */
+    RESUME
+}

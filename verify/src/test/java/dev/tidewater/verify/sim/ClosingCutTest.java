@@ -1,0 +1,247 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
+import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.engine.controller.starts.StartAt;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Graphs change while numbered uses, and the changes of their plans, keep coming. Each use gets one bill, which begins with its number. */
+class ClosingCutTest {
+    private static final List<String> NEW_WORKERS = List.of("new1", "new2");
+    private static final int KEYS = 500;
+
+    /** Its table comes before its stream in the order of the stages. */
+    private static final Job JOINING =
+            job(pipeline -> priced("priced", pipeline.from(reading("uses")), pipeline.table(reading("plans"))));
+
+    private static final Job COPYING = job(pipeline -> pipeline.from(reading("uses")));
+    private static final Job RENAMED =
+            job(pipeline -> pipeline.from(reading("uses").named("renamed")));
+
+    private int uses;
+    private boolean isSending = true;
+
+    @Test
+    void aDroppedJoinFirstFinishesItsEventsEachWithTheRowOfItsTime() {
+        StagedChange job = start(JOINING);
+
+        job.offer(COPYING, List.of("plans", "priced"), InputStarts.NONE, NEW_WORKERS);
+
+        assertOneBillEach(job);
+        assertThat(job.bills).allMatch(bill -> bill.matches("(\\d+)( plan\\1)?"));
+    }
+
+    @Test
+    void soDoTwoJoinsInARowWithOneTable() {
+        StagedChange job = start(job(pipeline -> {
+            Table<String, String> plans = pipeline.table(reading("plans"));
+            return priced("again", priced("priced", pipeline.from(reading("uses")), plans), plans);
+        }));
+
+        job.offer(COPYING, List.of("plans", "priced", "again"), InputStarts.NONE, NEW_WORKERS);
+
+        assertOneBillEach(job);
+        assertThat(job.bills).allMatch(bill -> bill.matches("(\\d+)( plan\\1 plan\\1)?"));
+    }
+
+    @Test
+    void theStreamOfAKeptJoinMayChangeItsCodec() {
+        StagedChange job = start(JOINING);
+
+        job.offer(
+                job(pipeline -> {
+                    pipeline.from(reading("plans").named("audit"))
+                            .filter(_ -> false)
+                            .to(StagedChange.BILLS);
+                    return pipeline.from(reading("uses"))
+                            .map(Long::parseLong)
+                            .byKey(Codecs.LONG)
+                            .join("priced", pipeline.table(reading("plans")), (use, _) -> "" + use);
+                }),
+                List.of(),
+                InputStarts.NONE,
+                NEW_WORKERS);
+
+        assertOneBillEach(job);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDrainThatIsInterruptedWhileOnlyTheStreamIsStoppedIsMadeAgain(boolean killsWorker) {
+        StagedChange job = start(JOINING);
+        AtomicBoolean isInterrupted = new AtomicBoolean();
+        Runnable fault = killsWorker
+                ? job.cluster.workers().getFirst()::kill
+                : () -> job.offer(COPYING, List.of("plans", "priced"), InputStarts.NONE, List.of());
+        job.cluster.overhearControllers((_, message) -> {
+            if (message instanceof Message.Assignment assignment
+                    && assignment.stop().filter(stop -> !stop.ahead().isEmpty()).isPresent()
+                    && !isInterrupted.getAndSet(true)) {
+                job.world.timeline().after(0, fault);
+            }
+        });
+
+        job.offer(COPYING, List.of("plans", "priced"), InputStarts.NONE, NEW_WORKERS);
+
+        assertOneBillEach(job);
+        assertThat(isInterrupted).isTrue();
+    }
+
+    @Test
+    void aJoinWhoseSidesHaveOneSourceIsDroppedOnceItsProducersPause() {
+        StagedChange job = start(job(pipeline -> {
+            Flow<String, String> all = pipeline.from(reading("uses"));
+            return priced(
+                    "priced",
+                    all,
+                    all.keyBy(use -> "c" + use, Codecs.STRING, Codecs.STRING).asTable());
+        }));
+
+        job.offer(COPYING, List.of("priced"), InputStarts.NONE, NEW_WORKERS);
+        awaitProblem(job, UpgradeProblem.GRAPH_CHANGE_WAITING, "Pause the producers");
+        isSending = false;
+
+        assertOneBillEach(job);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStageThatHoldsRecordsForTheWatermarkIsDroppedOnlyIfThoseAreGivenUp(boolean isWindow) {
+        StagedChange job = start(holding("first", isWindow));
+
+        job.offer(holding("second", isWindow), List.of("first"), InputStarts.NONE, NEW_WORKERS);
+        awaitProblem(job, UpgradeProblem.GRAPH_CHANGE_REFUSED, "add --drop first:held");
+        assertThat(hasChanged(job)).isFalse();
+
+        job.offer(holding("second", isWindow), List.of("first", "first:held"), InputStarts.NONE, List.of());
+        job.await("the change", () -> hasChanged(job));
+    }
+
+    @Test
+    void suchAStageNeedsNoConsentOnceItHoldsNothing() {
+        StagedChange job = start(holding("first", false));
+
+        job.offer(holding("second", false), List.of("first"), InputStarts.NONE, NEW_WORKERS);
+        awaitProblem(job, UpgradeProblem.GRAPH_CHANGE_REFUSED, "holds records");
+        isSending = false;
+
+        assertOneBillEach(job);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void aStageThatReplacesAnotherReadsNothingAgain(boolean resumes, boolean grows) {
+        StagedChange job = start(COPYING);
+        if (grows) {
+            job.cluster
+                    .kafka()
+                    .grow("uses", job.cluster.kafka().partitions("uses").size() + 1);
+            job.world.timeline().runFor(15 * Timeline.SECONDS);
+        }
+        StartAt start = resumes ? new StartAt.Resume() : new StartAt.Latest();
+
+        job.offer(RENAMED, List.of("uses"), new InputStarts(Map.of("uses", start), Optional.empty()), NEW_WORKERS);
+
+        assertOneBillEach(job);
+    }
+
+    private StagedChange start(Job first) {
+        StagedChange job = new StagedChange(first, first);
+        job.start(NEW_WORKERS.size());
+        keepSending(job);
+        job.await("some bills", () -> job.bills.size() > 100);
+        return job;
+    }
+
+    private void keepSending(StagedChange job) {
+        if (isSending) {
+            String key = "c" + ++uses % KEYS;
+            if (!job.cluster.kafka().partitions("plans").isEmpty()) {
+                job.send("plans", key, "plan" + uses);
+            }
+            job.send("uses", key, String.valueOf(uses));
+            job.world.timeline().after(4 * Timeline.MILLIS, () -> keepSending(job));
+        }
+    }
+
+    private void assertOneBillEach(StagedChange job) {
+        job.await("the change", () -> hasChanged(job));
+        job.world.timeline().runFor(2 * Timeline.SECONDS);
+        isSending = false;
+        job.await("every bill", () -> job.bills.size() >= uses);
+        job.world.timeline().runFor(2 * Timeline.SECONDS);
+
+        assertThat(job.bills.stream()
+                        .map(bill -> Integer.valueOf(bill.split(" ", -1)[0]))
+                        .sorted()
+                        .toList())
+                .isEqualTo(IntStream.rangeClosed(1, uses).boxed().toList());
+    }
+
+    private static boolean hasChanged(StagedChange job) {
+        return job.operator.status().stream()
+                .flatMap(status -> status.workers().stream())
+                .anyMatch(worker -> NEW_WORKERS.contains(worker.id()));
+    }
+
+    private static void awaitProblem(StagedChange job, UpgradeProblem code, String words) {
+        job.await(
+                words,
+                () -> job.operator.status().stream()
+                        .flatMap(status -> status.problems().stream())
+                        .anyMatch(problem -> problem.is(code) && problem.text().contains(words)));
+    }
+
+    private static Job holding(String name, boolean isWindow) {
+        EventTime<String> time = EventTime.<String>ofRecords(Duration.ofSeconds(1))
+                .idleAfter(Duration.ofSeconds(2))
+                .lateTo("late");
+        return job(pipeline -> {
+            KeyedFlow<String, String> keyed =
+                    pipeline.from(reading("uses").eventTime(time)).keyBy(use -> use, Codecs.STRING, Codecs.STRING);
+            return isWindow
+                    ? keyed.window(Windows.tumbling(Duration.ofSeconds(1)))
+                            .aggregate(name, Aggregate.count())
+                            .map(String::valueOf)
+                    : keyed.inTimeOrder().reduce(name, (_, use) -> use);
+        });
+    }
+
+    private static Flow<String, String> priced(String name, Flow<String, String> flow, Table<String, String> plans) {
+        return flow.byKey(Codecs.STRING).join(name, plans, (use, plan) -> use + " " + plan.orElse("none"));
+    }
+
+    private static Stage.Builder<String, String> reading(String topic) {
+        return Job.reading(topic, Codecs.STRING, Codecs.STRING);
+    }
+
+    private static Job job(Function<Pipeline, Flow<String, String>> bills) {
+        Pipeline pipeline = new Pipeline();
+        bills.apply(pipeline).to(StagedChange.BILLS);
+        return pipeline.job();
+    }
+}

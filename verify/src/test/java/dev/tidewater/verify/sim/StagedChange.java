@@ -1,0 +1,93 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.engine.controller.graph.Orders;
+import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Trace;
+import dev.tidewater.verify.sim.world.World;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** A job of strings that writes {@link #BILLS}, and whose graph a test changes as an operator does by hand. */
+final class StagedChange {
+    static final Output<String, String> BILLS = Output.appends("bills", Codecs.STRING, Codecs.STRING);
+
+    final World world = World.create(new Dice(1).fork());
+    final Scenario scenario = Scenario.ofFleet(2);
+    final Cluster cluster;
+    final Operator operator;
+    final List<String> bills = new ArrayList<>();
+    private final Patience patience;
+    private Cluster.Build build;
+
+    /** @param widest a job with all the topics that the test needs from its start */
+    StagedChange(Job first, Job widest) {
+        Trace.silence();
+        cluster = new Cluster(world, scenario, _ -> widest);
+        patience = Patience.forSavepoints(world, cluster);
+        operator = new Operator(world, scenario, cluster, Optional::empty);
+        build = buildOf(first, 1, List.of(), InputStarts.NONE);
+        cluster.kafka().observe((partition, _, entry) -> {
+            if (partition.topic().equals(BILLS.topic())) {
+                bills.add(new String(Objects.requireNonNull(entry.value()), StandardCharsets.UTF_8));
+            }
+        });
+        cluster.deployEach(_ -> build, (_, _) -> {});
+    }
+
+    void start(int workers) {
+        cluster.start();
+        operator.watch();
+        await(
+                "the workers",
+                () -> operator.status()
+                        .filter(job -> job.workers().size() >= workers)
+                        .isPresent());
+        operator.client().command(new Command.Rescale(workers), _ -> {});
+    }
+
+    /** Starts new workers with the second graph, and restarts the standby controller with it. */
+    void offer(Job next, List<String> drops, InputStarts starts, List<String> workers) {
+        build = buildOf(next, 2, drops, starts);
+        workers.forEach(cluster::addWorker);
+        cluster.controllers().getLast().kill();
+        cluster.boot(cluster.controllers().getLast());
+    }
+
+    private static Cluster.Build buildOf(Job job, int version, List<String> drops, InputStarts starts) {
+        return new Cluster.Build(job, "v" + version, _ -> {}, new Orders("v" + version, version, drops, starts));
+    }
+
+    void send(String topic, String key, String value) {
+        byte[] bytes = Codecs.STRING.encode(key);
+        int partitions = cluster.kafka().partitions(topic).size();
+        Entry entry = new Entry(bytes, Codecs.STRING.encode(value), List.of());
+        cluster.kafka()
+                .partitions(topic)
+                .get(Keys.partition(scenario.partitioner(), bytes, 0, bytes.length, partitions))
+                .produce(List.of(entry), world.timeline().wallMillis(), 0);
+    }
+
+    void await(String goal, BooleanSupplier reached) {
+        patience.await(
+                goal,
+                () -> reached.getAsBoolean()
+                        ? Optional.empty()
+                        : Optional.of("the job says " + operator.status().map(JobStatus::problems)));
+    }
+}
