@@ -469,17 +469,12 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [ST3](bugs/bug-ST3-settings-that-kafka-never-got.md). Settings of `--kafka-config` that had no effect
 - [SK1](bugs/bug-SK1-misplaced-record-waits-for-a-silent-broker.md). A misplaced record holds up its range while an unrelated broker is silent
 - [SK3](bugs/bug-SK3-sound-record-rejected-on-the-word-of-laggards.md). A sound record could be rejected when only one broker knew of a growth
-
-**Open**
+- [CP1](bugs/bug-CP1-compaction-cut-to-single-hashes.md). Compaction was cut down to single hashes
 - [E6](bugs/bug-E6-lost-commits-results-arrive-late.md). A lost commit's results that arrive after the check are doubled
-- [K36](bugs/bug-K36-one-way-upgrades.md). In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
-- [K46](bugs/bug-K46-latency-not-shown-at-size.md). The promise of 500 ms was missed in recorded runs, and at 2 TB
-- [E5](bugs/bug-E5-large-view-times-out.md). A view that is too large times out before it is refused
-- [Y20](bugs/bug-Y20-a-hang-restarts-every-worker-of-a-partition.md). A function that hangs before it uses its context can restart every worker of a partition
-- [SK2](bugs/bug-SK2-machine-that-stays-off-after-two-elections.md). After two elections, the failover of a machine that stays off waits though nothing was lost
-- [FL4](bugs/bug-FL4-each-failover-reads-the-outputs-again.md). Each failover after an election reads the outputs' last minutes again
-- [K63](bugs/bug-K63-unexplained-failed-runs.md). Failed fault runs that have no explanation
-- [K68](bugs/bug-K68-faults-that-no-test-has.md). Faults and set-ups that no test has
-- [RC1](bugs/bug-RC1-checks-that-ask-too-much.md). Two release checks can fail on behaviour that the manual describes
-- [RC2](bugs/bug-RC2-comma-in-a-brokers-path.md). A local broker takes a path with a comma for two
-- [RC3](bugs/bug-RC3-slow-backlog-of-large-records.md). A backlog of large records in one partition took over three minutes
+- [MV1](bugs/bug-MV1-backlog-without-room.md). After a long outage of the store, uploading the backlog needed disk that the backlog had used up
+- [MV2](bugs/bug-MV2-hung-store-takes-all-threads.md). If a worker died while the store hung, the survivor's own ranges stopped too
+- [MV3](bugs/bug-MV3-joining-worker-is-given-a-backlog.md). A worker that joined as the store returned was given ranges with a backlog, which stood still
+- [MV4](bugs/bug-MV4-rescale-undoes-a-drain.md). A rescale undid a drain that had been confirmed
+- [MV5](bugs/bug-MV5-moves-queue-without-end.md). Orders that came while a worker could not hand over queued moves without end
+
+**Open** bugs are listed in [the known issues](../README.md#known-issues).

@@ -3,7 +3,7 @@ package dev.tidewater.engine;
 import org.opentest4j.TestAbortedException;
 
 /**
- * Marks the end of a test as expected to fail, because it shows a bug that is in docs/known-issues.md.
+ * Marks the end of a test as expected to fail, because it shows a bug that is among the README's known issues.
  *
  * <pre>{@code
  * cluster.compact(input);                            // the set-up, which fails as any test does
@@ -31,7 +31,7 @@ public final class KnownBug {
     public static void expectFailure(String id, String symptom, Promise promise) {
         allowFailure(id, symptom, promise);
         throw new AssertionError("Known bug " + id + " no longer shows. If it is fixed, make this an ordinary test,"
-                + " and take it out of docs/known-issues.md.");
+                + " and take it out of the README's known issues.");
     }
 
     /** The same for a race that cannot be forced, except that the test passes in a run that misses the race. */

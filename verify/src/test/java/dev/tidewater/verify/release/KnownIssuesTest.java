@@ -11,18 +11,23 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Holds docs/known-issues.md to the journal and to the tests that are expected to fail. */
+/** Holds the README's known issues to the journal and to the tests that are expected to fail. */
 class KnownIssuesTest {
     private static final Path HOME = Path.of(System.getProperty("tidewater.home", ".."));
     private static final Pattern LISTED = Pattern.compile("^- \\[(\\w+)]", Pattern.MULTILINE);
+    private static final Pattern OPEN = Pattern.compile("\\A# (\\w+)\\. .*\\R\\R\\*\\*Open");
     private static final Pattern EXPECTED = Pattern.compile("KnownBug\\.\\w+Failure\\(\\s*\"([A-Z]+\\d+)\"");
 
     @Test
     void theyAreTheBugsThatTheJournalCallsOpen() throws IOException {
-        String index = Files.readString(HOME.resolve("journal/README.md"));
+        List<String> open = new ArrayList<>();
+        try (Stream<Path> pages = Files.list(HOME.resolve("journal/bugs"))) {
+            for (Path page : pages.toList()) {
+                open.addAll(idsIn(Files.readString(page), OPEN));
+            }
+        }
 
-        assertThat(knownIssues())
-                .containsExactlyInAnyOrderElementsOf(idsIn(index.substring(index.indexOf("**Open**")), LISTED));
+        assertThat(knownIssues()).containsExactlyInAnyOrderElementsOf(open);
     }
 
     @Test
@@ -44,7 +49,7 @@ class KnownIssuesTest {
     }
 
     private static List<String> knownIssues() throws IOException {
-        return idsIn(Files.readString(HOME.resolve("docs/known-issues.md")), LISTED);
+        return idsIn(Files.readString(HOME.resolve("README.md")), LISTED);
     }
 
     private static List<String> idsIn(String text, Pattern pattern) {
