@@ -476,5 +476,9 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [MV3](bugs/bug-MV3-joining-worker-is-given-a-backlog.md). A worker that joined as the store returned was given ranges with a backlog, which stood still
 - [MV4](bugs/bug-MV4-rescale-undoes-a-drain.md). A rescale undid a drain that had been confirmed
 - [MV5](bugs/bug-MV5-moves-queue-without-end.md). Orders that came while a worker could not hand over queued moves without end
+- [CM1](bugs/bug-CM1-hold-needs-a-controller.md). After a move during a stall, results waited for a controller though Kafka and both workers were well
+- [CM2](bugs/bug-CM2-stalls-stop-every-range.md). A few stalled output partitions stopped every range of a worker
+- [CM3](bugs/bug-CM3-commit-too-large-for-a-quota.md). A stall made a commit that was too large for the read quota, so a failover could not end
+- [CM4](bugs/bug-CM4-too-few-replicas-fence-workers.md). A rescale while an output had too few replicas got the old owners fenced
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).

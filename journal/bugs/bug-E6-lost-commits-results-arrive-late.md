@@ -1,6 +1,6 @@
 # E6. A lost commit's results that arrive after the check are doubled
 
-**A limit.** Rank 3, wrong answer. It needs Kafka to lose a commit that it had acknowledged, and is stated in [the guarantees](../../docs/guarantees.md#what-the-job-cannot-know).
+**Open.** Rank 3, wrong answer. It needs Kafka to lose a commit that it had acknowledged, and is stated in [the guarantees](../../docs/guarantees.md#what-the-job-cannot-know).
 
 ## How it showed
 It was noted by a reviewer, in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.

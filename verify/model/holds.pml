@@ -55,6 +55,7 @@ hidden byte e, found;
 // Whether a released epoch has results left by its owner's account, and whether any epoch has by a finisher's.
 #define owes(y) ((unpublished & (has(oweOnlyUpToRelease) -> owed[y] : siblings(y))) != 0)
 #define isLeft(y) (member(y, begun) && (unpublished & (member(y, released) && has(journalReleases) -> owed[y] : siblings(y))) != 0)
+#define saidToBeOut(y) (member(y, released & closed) && !owes(y) -> bitOf(y) : 0)
 
 // A hold covers every result that its term has committed since the epoch began.
 #define covers(y) (member(y, mine) && (!member(x, before[y]) || !has(holdOnlyLaterCommits)))
@@ -108,6 +109,8 @@ end:
     :: d_step { member(x, pending) && (member(term, fenced) -> !isLeft(x) : !owes(x)) -> pending = pending & ~bitOf(x) }
     // An assignment.
     :: d_step { !member(term, fenced) && !subset(holds[x], stillListed(x)) -> holds[x] = holds[x] & stillListed(x) }
+    // The word of an earlier owner, which may be a zombie, with no controller.
+    :: d_step { !member(term, fenced) && (holds[x] & all(saidToBeOut)) != 0 -> holds[x] = holds[x] & ~all(saidToBeOut) }
     // The owner, which may be a zombie, and a finisher.
     :: d_step { isNext && all(heldBy) == 0 -> publish() }
     :: d_step { isNext && member(term, fenced) && (all(journaledBy) & (pending | ~closed)) == 0 -> publish() }

@@ -56,8 +56,12 @@ final class Writes {
     /** Tells a publisher that its batch failed without a broker having been able to take it. */
     private static final class Fate {
         boolean mayBeWritten;
+        boolean lacksFollowers;
 
         Result<Position> explain(Result<Position> result) {
+            if (lacksFollowers && result instanceof Result.Failed<Position> failed) {
+                return Result.failed(Result.Fault.UNREPLICATED, failed.detail());
+            }
             return mayBeWritten ? result : unsent(result);
         }
     }
@@ -274,6 +278,9 @@ final class Writes {
                 if (partition.index() == leader.partition().index()) {
                     Errors error = Errors.forCode(partition.errorCode());
                     write.fate().mayBeWritten = error != Errors.UNKNOWN_TOPIC_ID;
+                    write.fate().lacksFollowers = error == Errors.NOT_ENOUGH_REPLICAS
+                            || error == Errors.NOT_ENOUGH_REPLICAS_AFTER_APPEND
+                            || error == Errors.REQUEST_TIMED_OUT;
                     // Not from an output: the answer to a repeated batch has the stamp of the first copy.
                     if (lane != Lane.PUBLISH && partition.logAppendTimeMs() != RecordBatch.NO_TIMESTAMP) {
                         clock.onStamp(partition.logAppendTimeMs(), sent);

@@ -159,7 +159,9 @@ class KafkaFailoverIT {
                     case Result.Ok<T> ok -> onValue.accept(ok.value());
                     case Result.Failed<T> failed ->
                         check(
-                                failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.NOT_SENT,
+                                failed.fault() == Result.Fault.UNAVAILABLE
+                                        || failed.fault() == Result.Fault.UNREPLICATED
+                                        || failed.fault() == Result.Fault.NOT_SENT,
                                 failed.toString());
                 }
                 kafka.loop.schedule(Duration.ofMillis(5), again);

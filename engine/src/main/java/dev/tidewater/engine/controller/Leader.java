@@ -246,6 +246,7 @@ final class Leader implements RpcEndpoint.Handler {
                     Message.Unchanged _,
                     Message.Evicted _,
                     Message.Handover _,
+                    Message.Published _,
                     Message.Trial _,
                     Message.ExpectMarker _,
                     Message.Challenge _,

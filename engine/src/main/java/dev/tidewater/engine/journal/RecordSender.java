@@ -1,6 +1,7 @@
 package dev.tidewater.engine.journal;
 
 import dev.tidewater.engine.journal.RecordPart.Piece;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -17,7 +18,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets one record at a time into a partition: whole if the topic takes it, and otherwise as {@link RecordPart}s, which are all sent at
+ * Gets one record at a time into a partition: whole if it is small and the topic takes it, and otherwise as {@link RecordPart}s, which are all sent at
  * once. It learns the topic's limit from Kafka's refusals, so it needs no right to read settings, and follows a limit that is lowered.
  */
 final class RecordSender {
@@ -37,6 +38,9 @@ final class RecordSender {
 
     /** Fits both usual limits, 1 MB and 1 MiB. Every size that is tried is this one, doubled or halved. */
     private static final int USUAL_PART_BYTES = 990_000;
+
+    /** Kafka never serves a batch of over ten seconds of a reader's quota, and the manual allows a quota of 250 KB/s. */
+    private static final int MOST_PART_BYTES = 2_400_000;
 
     private static final int LEAST_PART_BYTES = 256;
     private static final int MOST_PARTS = 4_096;
@@ -81,6 +85,14 @@ final class RecordSender {
 
     /** Sends what has not been acknowledged, and answers once all of that has been answered. */
     void send(Consumer<Result<Placement>> then) {
+        if (parts.size() == 1 && record.length > Log.MAX_RECORD_BYTES) {
+            // Kafka could take it once it is compressed, and readers would then skip it as a stranger's.
+            then.accept(Result.failed(
+                    Result.Fault.BATCH_REFUSED,
+                    "a record of " + record.length
+                            + " bytes could not be read back whole, and parts need feature level 1"));
+            return;
+        }
         List<Integer> missing = new ArrayList<>();
         for (int index = 0; index < offsets.length; index++) {
             if (offsets[index] == UNACKNOWLEDGED) {
@@ -95,7 +107,10 @@ final class RecordSender {
     }
 
     private void cut() {
-        int count = Math.clamp(Math.ceilDiv(record.length, partBytes), 1, MOST_PARTS);
+        int mostBytes = record.length > MOST_PART_BYTES && mayCut.getAsBoolean()
+                ? Math.min(partBytes, MOST_PART_BYTES)
+                : partBytes;
+        int count = Math.clamp(Math.ceilDiv(record.length, mostBytes), 1, MOST_PARTS);
         parts = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
             parts.add(count == 1 ? record : asPart.apply(new Piece(from, index, count, stretch(index, count))));

@@ -21,6 +21,8 @@ public sealed interface Result<T> {
         UNAVAILABLE,
         /** Only from {@link Log#publish}: trying again may help, and this batch was not written and never will be. */
         NOT_SENT,
+        /** Only from {@link Log#publish}: the leader has answered that its followers are too few or too slow. The batch may still take effect. */
+        UNREPLICATED,
         /** The offset is before the log's start. */
         TRIMMED,
         /** The partition has lost records that had been read, and may have others in their place. {@link Log#read} says it once. */

@@ -90,7 +90,10 @@ public enum Feature {
     GRAPH_CHANGES(1),
 
     /** The control log says which workers an operator has drained, so that no rescale calls them back. */
-    RECORDED_DRAINS(2);
+    RECORDED_DRAINS(2),
+
+    /** An earlier owner tells later ones itself when its pending outputs are published. */
+    DIRECT_WORD_TO_HEIRS(2);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

@@ -258,7 +258,8 @@ public sealed interface Message {
             @Field(111) Optional<Trust> trust,
             @Field(115) List<HeldRecord> heldRecords,
             @Field(260) List<PendingOutputs> pendingOutputs,
-            @Field(261) Optional<PartitionSet> outputScope)
+            @Field(261) Optional<PartitionSet> outputScope,
+            @Field(150) List<Address> heirs)
             implements Notice {}
 
     /**
@@ -309,6 +310,10 @@ public sealed interface Message {
             @Field(260) List<PendingOutputs> pendingOutputs,
             @Field(320) List<Ancestor> ancestors)
             implements Notice {}
+
+    /** An earlier owner to the heirs in its assignment, while no controller passes this on: only these outputs are still pending. */
+    @Case(150)
+    record Published(@Field(1) String instance, @Field(2) List<PendingOutputs> pending) implements Notice {}
 
     /** Controller to worker, admitted or not: the job's store has this marker or a later one. */
     @Case(15)

@@ -294,7 +294,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Quit(long nonce) when nonce == facilities.admission().nonce() -> quit(() -> {});
             case Message.ProgressWanted wish when wish.instance().equals(instance()) -> progressRounds.onWanted(wish);
+            case Message.Published word
+            when word.instance().equals(instance()) ->
+                word.pending().forEach(workshop.committer().outputs().inherited()::onPublished);
             case Message.Handover _,
+                    Message.Published _,
                     Message.ProgressWanted _,
                     Message.ExpectMarker _,
                     Message.Challenge _,

@@ -46,7 +46,9 @@ public abstract class LogCalls {
     }
 
     private static boolean mayPass(Result<?> result) {
-        return faultOf(result) == Result.Fault.UNAVAILABLE || faultOf(result) == Result.Fault.NOT_SENT;
+        return faultOf(result) == Result.Fault.UNAVAILABLE
+                || faultOf(result) == Result.Fault.UNREPLICATED
+                || faultOf(result) == Result.Fault.NOT_SENT;
     }
 
     protected static <T> T valueOf(Result<T> result) {

@@ -8,6 +8,8 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.protocol.Command;
@@ -164,7 +166,7 @@ class BetweenStagesTest extends StagedCounts {
     void aRoundOfMarksFitsInACommit() {
         startWith(960);
 
-        // The simulated log objects to a record over Log.MAX_APPEND_BYTES.
+        // The observer of the journal objects to a record over Log.MAX_APPEND_BYTES, whole or in parts.
         assertThatCode(() -> pass(5)).doesNotThrowAnyException();
     }
 
@@ -175,6 +177,10 @@ class BetweenStagesTest extends StagedCounts {
         cluster.kafka().observe((partition, _, record) -> {
             if (partition.topic().equals(Cluster.TOPICS.journal())) {
                 commitBytes.accept(record.value().length);
+                long parts = JournalRecord.FORMAT.decode(record.value()) instanceof JournalRecord.Part part
+                        ? part.piece().count()
+                        : 1;
+                assertThat(parts * record.value().length).isLessThanOrEqualTo(Log.MAX_APPEND_BYTES);
             }
         });
         Set<Integer> served = new HashSet<>();

@@ -67,7 +67,7 @@ class RecordsInPartsTest {
     }
 
     @Test
-    void onlyWhatTheTopicRefusesGoesInPartsAndItIsFoundFromItsFirst() {
+    void whatTheTopicRefusesGoesInPartsAndItIsFoundFromItsFirst() {
         append(1, 1_000_000);
         append(2, THREE_PARTS);
         append(3, 15 << 20);
@@ -75,6 +75,28 @@ class RecordsInPartsTest {
         assertThat(events).containsExactly("counted from 0", "counted from 1", "counted from 4");
         assertThat(scanFrom(0)).containsExactly("1 from 0", "2 from 1", "3 from 4");
         assertThat(scanFrom(4)).containsExactly("3 from 4");
+    }
+
+    @Test
+    void noRecordIsMoreThanTenSecondsOfTheLowestReadQuotaThoughTheTopicWouldTakeIt() {
+        kafka.setMaxMessageBytes(JOURNAL.topic(), 17 << 20);
+
+        append(1, 2 << 20);
+        append(2, 14 << 20);
+
+        assertThat(stored).extracting(record -> record.length).allMatch(bytes -> bytes < 10 * 250_000);
+        assertThat(scanFrom(0)).containsExactly("1 from 0", "2 from 1");
+    }
+
+    @Test
+    void aRecordThatNoReaderCouldReadIsNotSentWhole() {
+        featureLevel = 0;
+        kafka.setMaxMessageBytes(JOURNAL.topic(), 30 << 20);
+
+        append(1, 21 << 20);
+
+        assertThat(stored).isEmpty();
+        assertThat(events).isEmpty();
     }
 
     @Test

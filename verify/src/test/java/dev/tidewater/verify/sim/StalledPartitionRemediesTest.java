@@ -67,13 +67,15 @@ class StalledPartitionRemediesTest extends StagedStall {
         startUnderLoad();
         order(new Command.Rescale(1));
         pass(5);
-        cluster.ensureWorkers(3);
+        // With this many, the first worker cannot keep all of any partition.
+        int many = 2 * PARTITIONS;
+        cluster.ensureWorkers(many);
         pass(2);
         Machine first = owner();
         // A second stalled partition keeps the journal from showing any commit as published.
         Runnable otherEnd = cluster.kafka().stalls().fail(new Partition(OUTPUT, PARTITIONS - 1));
         Runnable end = cluster.kafka().stalls().fail(STALLED);
-        for (int workers : List.of(2, 1)) {
+        for (int workers : List.of(many, 1)) {
             pass(1);
             order(new Command.Rescale(workers));
         }

@@ -162,6 +162,37 @@ class StalledPartitionTest extends StagedStall {
     }
 
     @Test
+    void soDoLaterOwnersLongAfterTheirStateHasLanded() {
+        startUnderLoad();
+        Runnable end = stall();
+        drainTheOwner();
+        drainTheOwner();
+        pass(10);
+        cluster.controllers().forEach(Machine::kill);
+
+        end.run();
+        pass(10);
+
+        assertThat(oldestUnansweredNanos(true)).isLessThan(200 * MILLIS);
+        cluster.controllers().forEach(cluster::boot);
+        assertEveryCountOnceAndInOrder();
+    }
+
+    @Test
+    void nobodyIsFencedForAPartitionThatHasTooFewReplicas() {
+        startUnderLoad();
+        Runnable end = cluster.kafka().stalls().loseReplicas(STALLED);
+        pass(1);
+
+        drainTheOwner();
+        pass(30);
+
+        assertThat(world.coverage().count(CoverageMark.STALLED_WORKER_FENCED)).isZero();
+        end.run();
+        assertEveryCountOnceAndInOrder();
+    }
+
+    @Test
     void aReleasedWorkerIsDismissedOnlyOnceItsResultsAreOutAndNobodyIsFenced() {
         startUnderLoad();
         Runnable end = stall();

@@ -170,11 +170,7 @@ public final class Assignments {
     }
 
     private void changed(Range range) {
-        Stream.concat(
-                        state.overlapping(range).map(EpochState::owner),
-                        state.outputs().overlapping(range).map(PendingOutputs::owner))
-                .filter(roster::isAlive)
-                .forEach(this::changed);
+        OutputInheritance.ownersAround(state, range).filter(roster::isAlive).forEach(this::changed);
     }
 
     private void changed(Term term) {
@@ -206,7 +202,8 @@ public final class Assignments {
                         heldRecords,
                         OutputInheritance.listFor(state, term),
                         Optional.of(state.outputs().scopes().of(term, state.layout()))
-                                .filter(scope -> !scope.isAll()));
+                                .filter(scope -> !scope.isAll()),
+                        OutputInheritance.heirsOf(state, term));
                 HeartbeatTracker.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {

@@ -4,9 +4,11 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.PendingOutputs;
@@ -44,6 +46,27 @@ public final class OutputInheritance {
                 .map(pending -> asSeenBy(state, term, pending))
                 .distinct();
         return Stream.concat(own.stream(), earlier).toList();
+    }
+
+    /** The other workers that may be holding results back behind a term's pending outputs. */
+    static List<Address> heirsOf(ControlState state, Term term) {
+        if (!state.layout().has(Feature.DIRECT_WORD_TO_HEIRS)) {
+            return List.of();
+        }
+        return state.outputs().ownedBy(term).stream()
+                .flatMap(pending -> ownersAround(state, pending.range()))
+                .distinct()
+                .filter(other -> !other.equals(term))
+                .flatMap(other -> state.findMember(other).stream())
+                .map(Member::address)
+                .toList();
+    }
+
+    /** Those that have an epoch, or pending outputs, of any of these keys. */
+    static Stream<Term> ownersAround(ControlState state, Range range) {
+        return Stream.concat(
+                state.overlapping(range).map(EpochState::owner),
+                state.outputs().overlapping(range).map(PendingOutputs::owner));
     }
 
     /** What the control log knows of an epoch, unless all its outputs are published. */

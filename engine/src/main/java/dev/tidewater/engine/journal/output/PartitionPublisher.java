@@ -301,7 +301,7 @@ final class PartitionPublisher {
                 searchLater(detail);
             }
             default -> {
-                if (fault == Result.Fault.UNAVAILABLE) {
+                if (fault == Result.Fault.UNAVAILABLE || fault == Result.Fault.UNREPLICATED) {
                     sent.onUnanswered(request.count());
                     lateBatches.onOwnUnanswered();
                 }

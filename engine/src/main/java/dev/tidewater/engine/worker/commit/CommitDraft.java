@@ -154,6 +154,12 @@ public final class CommitDraft {
         return bytes + combined.bytes();
     }
 
+    int bytesFor(Partition partition) {
+        @Nullable OutputBuffer[] buffers = topic(partition.topic()).buffers();
+        OutputBuffer buffer = buffers[partition.index()];
+        return buffer == null ? 0 : buffer.size();
+    }
+
     public CombinedRecords combined() {
         return combined;
     }

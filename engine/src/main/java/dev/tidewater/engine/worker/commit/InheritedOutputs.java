@@ -83,7 +83,11 @@ public final class InheritedOutputs {
                 .map(PendingOutputs::partitions)
                 .findFirst()
                 .orElse(PartitionSet.NONE);
-        narrow(hold -> hold.awaited().epoch().equals(epoch) ? hold.narrowedTo(left) : hold);
+        narrow(epoch, left);
+    }
+
+    public void onPublished(PendingOutputs left) {
+        narrow(left.epoch(), left.partitions());
     }
 
     /** An assignment lists an epoch for as long as any result of this term may have to wait for it. */
@@ -154,6 +158,10 @@ public final class InheritedOutputs {
         }
         PendingOutputs pending = listed.get().get(epoch);
         return pending == null ? PartitionSet.NONE : pending.partitions();
+    }
+
+    private void narrow(Epoch epoch, PartitionSet left) {
+        narrow(hold -> hold.awaited().epoch().equals(epoch) ? hold.narrowedTo(left) : hold);
     }
 
     private void narrow(UnaryOperator<Hold> narrowing) {

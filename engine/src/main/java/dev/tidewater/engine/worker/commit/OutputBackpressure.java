@@ -1,10 +1,13 @@
 package dev.tidewater.engine.worker.commit;
 
+import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Partition;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +20,7 @@ import java.util.function.Consumer;
  *
  * <p>The partitions share one budget, and each is <b>full</b> when it holds twice as much as is still free. One that stalls thus
  * gets two thirds of the budget, and any number of them leave some for the rest. A range stops after an event that has written to
- * a full partition, until that has room again.
+ * a full partition, until that has room again. Records count from when they are drafted, or a burst would overshoot by two commits.
  */
 public final class OutputBackpressure {
     private static final int BUDGET_IN_COMMITS = 6;
@@ -36,6 +39,14 @@ public final class OutputBackpressure {
     private final Set<Partition> overfilled = new LinkedHashSet<>();
 
     private final Map<Epoch, List<Partition>> blocked = new HashMap<>();
+
+    /** The batches of the commits that are sealed and do not count yet, oldest first. */
+    private final Deque<List<OutputBatch>> sealed = new ArrayDeque<>();
+
+    /** Filled only when some partition can be full. */
+    private final Map<Partition, Long> sealedBytesByPartition = new HashMap<>();
+
+    private long sealedBytes;
 
     OutputBackpressure(Publisher publisher, CommitDraft draft, CommitSizeLimit commitSize, CoverageSink witness) {
         this.publisher = publisher;
@@ -59,7 +70,7 @@ public final class OutputBackpressure {
 
     /** Nothing is published during a turn, so the draft need be watched only if a partition can be full already. */
     void beginTurn() {
-        draft.watchWrites(isFull(publisher.backlogBytes()) ? onWrite : null);
+        draft.watchWrites(isFull(unpublishedBytes()) ? onWrite : null);
     }
 
     void endTurn(Epoch epoch) {
@@ -76,7 +87,39 @@ public final class OutputBackpressure {
     }
 
     boolean isFull(Partition partition) {
-        return isFull(publisher.backlogBytes()) && isFull(publisher.backlogBytes(partition));
+        return isFull(unpublishedBytes()) && isFull(unpublishedBytes(partition));
+    }
+
+    void onSealed(List<OutputBatch> batches) {
+        sealed.add(batches);
+        sealedBytes += bytesOf(batches);
+        sealedBytesByPartition.clear();
+    }
+
+    /** The oldest sealed commit goes to the publisher. */
+    void onCounted() {
+        sealedBytes -= bytesOf(sealed.removeFirst());
+        sealedBytesByPartition.clear();
+    }
+
+    private static long bytesOf(List<OutputBatch> batches) {
+        return batches.stream().mapToLong(batch -> batch.records().length).sum();
+    }
+
+    private long unpublishedBytes() {
+        return publisher.backlogBytes() + sealedBytes + draft.bytes();
+    }
+
+    private long unpublishedBytes(Partition partition) {
+        if (sealedBytesByPartition.isEmpty()) {
+            sealed.stream()
+                    .flatMap(List::stream)
+                    .forEach(batch ->
+                            sealedBytesByPartition.merge(batch.partition(), (long) batch.records().length, Long::sum));
+        }
+        return publisher.backlogBytes(partition)
+                + sealedBytesByPartition.getOrDefault(partition, 0L)
+                + draft.bytesFor(partition);
     }
 
     private void onWrite(Partition partition) {
@@ -87,7 +130,7 @@ public final class OutputBackpressure {
 
     private boolean isFull(long heldBytes) {
         long budgetBytes = Math.min((long) BUDGET_IN_COMMITS * commitSize.bytes(), MAX_BUDGET_BYTES);
-        return heldBytes > 0 && heldBytes >= FULL_TO_FREE * (budgetBytes - publisher.backlogBytes());
+        return heldBytes > 0 && heldBytes >= FULL_TO_FREE * (budgetBytes - unpublishedBytes());
     }
 
     /** A backlog that no commit can carry keeps the journal from being trimmed, so then the journal must stop growing. */

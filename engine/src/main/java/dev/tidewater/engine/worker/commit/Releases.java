@@ -122,6 +122,11 @@ final class Releases {
                 .filter(pending -> !pending.equals(logged.get(pending.epoch())));
     }
 
+    /** Of the epochs that the control log has as pending, those that have published more since. */
+    List<PendingOutputs> aheadOfTheLog() {
+        return unlogged().filter(pending -> logged.containsKey(pending.epoch())).toList();
+    }
+
     List<BacklogNotes.Release> forJournal() {
         return releases.values().stream()
                 .map(release -> new BacklogNotes.Release(release.epoch, release.commit))
@@ -168,7 +173,7 @@ final class Releases {
         return left.isEmpty() && inherited.before(release.epoch, release.range).isEmpty();
     }
 
-    /** A range that has been retired has no successors to tell. They hear from the controller. */
+    /** A range that has been retired has no successors to tell. They hear from the controller, or through {@link Heirs}. */
     private void handOver(Release release) {
         Participant range = ranges.get(release.epoch);
         if (range != null) {

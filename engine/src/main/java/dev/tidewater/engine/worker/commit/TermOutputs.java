@@ -66,6 +66,7 @@ public final class TermOutputs {
     private final UnsentOutputs unsent;
     private final OutputScope scope;
     private final Releases releases;
+    private final Heirs heirs;
     private final OutputBackpressure backpressure;
 
     private long lastRestatingCommit;
@@ -99,6 +100,7 @@ public final class TermOutputs {
         this.settledFloors = new SettledFloors(draft, ports.loop().nanos());
         this.scope = new OutputScope(context, host.fenceCheck(), host.reportSoon(), publisher::onHoldsNarrowed);
         this.releases = new Releases(context, ranges, publisher, inherited, this::mayLeaveOutputs, host.reportSoon());
+        this.heirs = new Heirs(context);
         this.backpressure = new OutputBackpressure(publisher, draft, commitSize, ports.witness());
         draft.learnFullPartitionsFrom(backpressure::isFull);
         publisher.holdFrom(partition -> lateFloors.holds(partition) || unsent.holds(partition) || scope.holds(partition)
@@ -114,6 +116,7 @@ public final class TermOutputs {
     public void onAssignment(Message.Assignment assignment) {
         misplacesKeys = draft.misplacesKeysIn(assignment.layout());
         scope.onAssigned(assignment.outputScope().orElse(PartitionSet.ALL));
+        heirs.onAssigned(assignment.heirs());
         Map<Epoch, PendingOutputs> listed = new TreeMap<>();
         assignment.pendingOutputs().forEach(pending -> listed.put(pending.epoch(), pending));
         releases.onListed(
@@ -129,6 +132,7 @@ public final class TermOutputs {
 
     public void tick() {
         releases.advance();
+        heirs.tick(releases.aheadOfTheLog());
         unsent.note(inherited.heldFor(context.settings().failureTimeout().dividedBy(PART_OF_TIMEOUT_TO_NOTE_UNSENT)));
     }
 
@@ -249,6 +253,7 @@ public final class TermOutputs {
     /** Returns whether the commit that has these batches must restate. */
     boolean onSealed(List<OutputBatch> batches) {
         scope.onSealed(batches);
+        backpressure.onSealed(batches);
         return lateFloors.onSealed(batches);
     }
 
@@ -285,6 +290,7 @@ public final class TermOutputs {
     void onCounted(Commit commit) {
         lateFloors.onCounted();
         unsent.onCounted();
+        backpressure.onCounted();
         publisher.add(commit);
         if (commit.restatement().isPresent()) {
             releases.onCounted(commit.number());

@@ -7,8 +7,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Trouble with single partitions, while their brokers serve all others. Each fault returns what ends it. */
 public final class PartitionStalls {
@@ -19,12 +21,23 @@ public final class PartitionStalls {
 
     private final World world;
     private final Map<Partition, List<Stall>> stalls = new HashMap<>();
+    private final Set<Partition> shortOfReplicas = new HashSet<>();
 
     PartitionStalls(World world) {
         this.world = world;
     }
 
-    /** Requests fail, as with too few replicas or no leader. */
+    /** Its leader answers every question, but refuses what is published. */
+    public Runnable loseReplicas(Partition partition) {
+        shortOfReplicas.add(partition);
+        return () -> shortOfReplicas.remove(partition);
+    }
+
+    boolean isShortOfReplicas(Partition partition) {
+        return shortOfReplicas.contains(partition.withoutId());
+    }
+
+    /** Requests fail, as with no leader. */
     public Runnable fail(Partition partition) {
         return add(
                 partition,

@@ -370,6 +370,8 @@ public final class SimLog implements Log {
             if (!isAtOtherEnd.test(leader)) {
                 world.coverage().reached(Situation.BATCH_DIED_WITH_ITS_CONNECTION);
                 answer.accept(Result.failed(Result.Fault.UNAVAILABLE, partition + " has another leader"));
+            } else if (kafka.stalls().isShortOfReplicas(partition)) {
+                answer.accept(Result.failed(Result.Fault.UNREPLICATED, partition + " has too few replicas in sync"));
             } else if (BATCH_HEADER_BYTES + bytes > kafka.maxMessageBytes(partition.topic())) {
                 answer.accept(Result.failed(Result.Fault.BATCH_REFUSED, "the batch is too large for " + partition));
             } else {

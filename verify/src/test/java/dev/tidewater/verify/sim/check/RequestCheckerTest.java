@@ -57,7 +57,8 @@ class RequestCheckerTest {
                 Optional.empty(),
                 List.of(),
                 List.of(),
-                Optional.empty()));
+                Optional.empty(),
+                List.of()));
         ask("0");
         ask("1");
     }
