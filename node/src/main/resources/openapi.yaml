@@ -184,7 +184,7 @@ paths:
       operationId: resetInput
       summary: Goes on with an input that was created again or lost records, and keeps all state.
       description: >-
-        The position is earliest, latest, or offsets by partition such as 0=120,3=75. Only partitions that are blocked because
+        The position is earliest, latest, past-gaps for a table, or offsets by partition such as 0=120,3=75. Only partitions that are blocked because
         they were trimmed, truncated or created again are changed, and it is refused if there are none.
       requestBody:
         required: true

@@ -110,6 +110,11 @@ public record Job(List<Stage<?, ?>> stages) {
         return stages.stream().filter(other -> awaited.contains(other.name())).toList();
     }
 
+    /** Whether some stage of a new job begins only when this one has caught up. */
+    public boolean isAwaited(Stage<?, ?> stage) {
+        return stages.stream().anyMatch(stream -> awaitedBy(stream).contains(stage));
+    }
+
     private void addWithAllItNeeds(String name, Set<String> found) {
         Stage<?, ?> stage = stages.stream()
                 .filter(candidate -> candidate.name().equals(name))

@@ -85,6 +85,16 @@ public final class Stage<K, V> {
         return !parts.isInternal && (parts.readsTable || parts.takesTombstones);
     }
 
+    /** Whether its Kafka topic is read as a stream, and a table is made from it too, perhaps through other stages. */
+    public boolean isStreamAndTable() {
+        return parts.isStreamAndTable;
+    }
+
+    /** Whether it is a table for plain joins alone, which never see a row that was deleted before the job began. */
+    public boolean needsOnlyLatestRows() {
+        return parts.needsOnlyLatestRows;
+    }
+
     /** Whether its input feeds the table of a join as of event time. The last of its {@link #onLate} functions then passes late rows on. */
     public boolean readsVersions() {
         return parts.readsVersions;
@@ -268,6 +278,18 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> readingTable() {
             parts.readsTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#isStreamAndTable}. */
+        public Builder<K, V> beingStreamAndTable() {
+            parts.isStreamAndTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#needsOnlyLatestRows}. */
+        public Builder<K, V> needingOnlyLatestRows() {
+            parts.needsOnlyLatestRows = true;
             return this;
         }
 

@@ -19,6 +19,8 @@ final class StageParts<K, V> implements Cloneable {
     Partitioner partitioner = Partitioner.MURMUR2;
     boolean takesTombstones;
     boolean readsTable;
+    boolean isStreamAndTable;
+    boolean needsOnlyLatestRows;
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
     boolean readsVersions;

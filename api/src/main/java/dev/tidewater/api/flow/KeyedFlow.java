@@ -108,7 +108,7 @@ public final class KeyedFlow<K, V> {
 
     private Table<K, V> asTable(Table.Timing<V> timing) {
         requireNoErasure();
-        route.feeds().forEach(feed -> feed.stage().builder().readingTable());
+        route.feeds().forEach(feed -> feed.stage().makeTable());
         Route<K, Optional<V>> changes = route.map(Optional::of, Packing.optional(valueCodec()));
         return new Table<>(
                 new KeyedFlow<>(changes, inTimeOrder),

@@ -82,6 +82,7 @@ public final class Pipeline {
      * @throws IllegalArgumentException if an operator goes by event time and a topic before it does not provide for that
      */
     public Job job() {
+        stages.forEach(stage -> stage.settleTableAmong(stages));
         return new Job(stages.stream()
                         .sorted(Comparator.<StagePlan<?, ?>>comparingInt(StagePlan::depth)
                                 .thenComparing(stage -> stage.settings().name()))

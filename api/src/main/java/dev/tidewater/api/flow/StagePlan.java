@@ -38,6 +38,8 @@ final class StagePlan<K, V> {
     private boolean passesLateOn;
     private boolean hasLateFunction;
     private boolean isTable;
+    private boolean makesTable;
+    private boolean leadsToTable;
     private boolean hasChain;
     private boolean needsEveryRecord;
 
@@ -67,6 +69,30 @@ final class StagePlan<K, V> {
     /** Only once the job is whole is it known whether anything needs more than each key's latest record. */
     void acceptCompactionIfHarmless() {
         isTable = true;
+    }
+
+    /** Says that some of this stage's records become the rows of a table. */
+    void makeTable() {
+        makesTable = true;
+        leadToTable();
+    }
+
+    private void leadToTable() {
+        leadsToTable = true;
+        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(StagePlan::leadToTable);
+    }
+
+    /** Only once the job is whole is it known whether the source of a table has any other use. */
+    void settleTableAmong(List<StagePlan<?, ?>> stages) {
+        boolean isStream = !operators.isEmpty()
+                || settings().outputs().stream().anyMatch(output -> !output.isInternal())
+                || stages.stream().anyMatch(reader -> reader.senders.contains(this) && !reader.onlyRows.contains(this));
+        if (leadsToTable && isStream && senders.isEmpty() && !settings().readsTable()) {
+            builder.beingStreamAndTable();
+        }
+        if (makesTable) {
+            builder.readingTable();
+        }
     }
 
     void needEveryRecord() {
@@ -165,7 +191,7 @@ final class StagePlan<K, V> {
                 .sorted()
                 .toList());
         if (isTable && !needsEveryRecord) {
-            builder.acceptingCompaction();
+            builder.acceptingCompaction().needingOnlyLatestRows();
         }
         operators.forEach(placed -> declareStatesOf(placed.operator()));
         if (hasChain && operatorsStates.add(Chain.REACHED.name())) {

@@ -99,7 +99,8 @@ final class TableWaits {
             waits.remove(stage);
             context.decisions()
                     .decide(new ControlEvent.InputChanged(
-                            stage, inputOf(stage).state().withAwaits(awaited)));
+                            stage,
+                            inputOf(stage).state().begun().withAwaits(awaited).asStoredIn(state.layout())));
         }
     }
 
@@ -119,7 +120,8 @@ final class TableWaits {
             LOG.info(
                     "Stage {} begins, since its tables are loaded",
                     inputOf(stage).stage());
-            context.decisions().decide(new ControlEvent.InputChanged(stage, input.withAwaits(List.of())));
+            context.decisions()
+                    .decide(new ControlEvent.InputChanged(stage, input.begun().asStoredIn(state.layout())));
             return;
         }
         int awaited = input.awaits().get(progress.done);

@@ -87,7 +87,12 @@ public enum Feature {
     /** A worker with no ranges says which files its earlier terms have left on its disk. */
     LEFTOVER_FILES(1),
     /** An upgrade adds and drops stages. The table of partition ids then has gaps, and terms of two graphs are open at once. */
-    GRAPH_CHANGES(1);
+    GRAPH_CHANGES(1),
+    /**
+     * A load takes rows that are deleted later, and its checkpoints say where their tombstones lie. The control log and savepoints have each
+     * input's {@link InputPast}. An older build would skip both, and pass the loss of a tombstone.
+     */
+    TABLE_RECORDS(2);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

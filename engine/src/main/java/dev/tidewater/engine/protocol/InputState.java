@@ -27,6 +27,7 @@ import java.util.function.Consumer;
  * @param growths the steps in which the topic has gained partitions since the job began, oldest first
  * @param countsKnownUpTo an operator has said that the job has missed no number of partitions below this one
  * @param countUsedByAll an operator has said that no producer goes by fewer partitions than this any more
+ * @param recordedPast see {@link #past}
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -41,7 +42,8 @@ public record InputState(
         @Field(value = 251, optional = true) boolean loadsVersions,
         @Field(380) List<Growth> growths,
         @Field(value = 700, optional = true) int countsKnownUpTo,
-        @Field(value = 820, optional = true) int countUsedByAll) {
+        @Field(value = 820, optional = true) int countUsedByAll,
+        @Field(110) Optional<InputPast> recordedPast) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
         this(
                 topicId,
@@ -56,7 +58,8 @@ public record InputState(
                 false,
                 List.of(),
                 0,
-                0);
+                0,
+                Optional.empty());
     }
 
     /** An offset in one partition. */
@@ -144,6 +147,35 @@ public record InputState(
         return edited(copy -> copy.countUsedByAll = count);
     }
 
+    public InputPast past() {
+        return recordedPast.orElse(InputPast.UNKNOWN);
+    }
+
+    public InputState withPast(InputPast past) {
+        return edited(copy -> copy.recordedPast = past.ifAny());
+    }
+
+    /**
+     * When the load of a stage that streams wait for began. One that an earlier build created has no record of its own.
+     *
+     * @param createdMillis see {@link JobTopology#createdMillis}
+     */
+    public Optional<Long> loadStartMillis(long createdMillis) {
+        long startedMillis =
+                Math.max(createdMillis, tableLoad.map(TableLoad::startedMillis).orElse(0L));
+        return past().loadStartMillis().or(() -> Optional.of(startedMillis).filter(millis -> millis > 0));
+    }
+
+    /** Without what the formats of a job's feature level have no place for. */
+    public InputState asStoredIn(JobTopology job) {
+        return job.has(Feature.TABLE_RECORDS) ? this : withPast(InputPast.UNKNOWN);
+    }
+
+    /** For a stream that need not wait for its tables any longer. */
+    public InputState begun() {
+        return withAwaits(List.of()).withPast(past().withBegun(true));
+    }
+
     /** Whether nothing more is sent by the numbers from before a growth. The first growth is generation 1. */
     public boolean haveAllProducersReached(int generation) {
         return growths.get(generation - 1).partitions() <= countUsedByAll;
@@ -194,6 +226,7 @@ public record InputState(
         List<Growth> growths = growths();
         int countsKnownUpTo = countsKnownUpTo();
         int countUsedByAll = countUsedByAll();
+        Optional<InputPast> recordedPast = recordedPast();
 
         InputState toState() {
             return new InputState(
@@ -209,7 +242,8 @@ public record InputState(
                     loadsVersions,
                     growths,
                     countsKnownUpTo,
-                    countUsedByAll);
+                    countUsedByAll,
+                    recordedPast);
         }
     }
 }

@@ -123,10 +123,20 @@ public sealed interface Remedy {
      * @param stage may be empty if the job has only one
      * @param latest whether to go on at the end of each partition, rather than at its start
      * @param offsets if there are any, where to go on instead
+     * @param pastGaps whether a table is instead to read every record that is left, although it may have missed a tombstone
      */
     @Case(20)
     record ResetInput(
             @Field(1) String stage,
             @Field(2) boolean latest,
-            @Field(3) List<InputState.Position> offsets) implements Remedy {}
+            @Field(3) List<InputState.Position> offsets,
+            @Field(value = 110, optional = true) boolean pastGaps)
+            implements Remedy {
+        /** How an operator says that. */
+        public static final String PAST_GAPS = "past-gaps";
+
+        public ResetInput(String stage, boolean latest, List<InputState.Position> offsets) {
+            this(stage, latest, offsets, false);
+        }
+    }
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.PreloadOffsets;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
@@ -20,9 +21,12 @@ public record TableLoad(
      *
      * @param file has the records of the partition's keys from the older parts of all partitions. It is absent if there are none
      * @param resumeOffset where the ranges go on in Kafka
+     * @param pendingTombstones those in Kafka that delete rows of the file
      */
     public record Preload(
-            @Field(1) Optional<SstFile> file, @Field(2) long resumeOffset) {
+            @Field(1) Optional<SstFile> file,
+            @Field(2) long resumeOffset,
+            @Field(110) Optional<PendingTombstones> pendingTombstones) {
         public long startOffset() {
             return file.isPresent() ? PreloadOffsets.FIRST : resumeOffset;
         }
@@ -37,7 +41,9 @@ public record TableLoad(
         List<Preload> changed = new ArrayList<>(preloads);
         for (InputState.Reset reset : preloads.isEmpty() ? List.<InputState.Reset>of() : resets) {
             Preload before = changed.get(reset.partition());
-            changed.set(reset.partition(), new Preload(before.file(), reset.apply(before.resumeOffset())));
+            changed.set(
+                    reset.partition(),
+                    new Preload(before.file(), reset.apply(before.resumeOffset()), before.pendingTombstones()));
         }
         return new TableLoad(startedMillis, List.copyOf(changed));
     }

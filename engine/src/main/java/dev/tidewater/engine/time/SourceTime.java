@@ -60,11 +60,12 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
     /**
      * For a change in a table's load. Unless it was made since the load began, it loses its stamp, so that every event sees it.
      *
-     * @param loadStartMillis a positive time of day
+     * @param loadStartMillis a time of day, which is 0 on a test's clock
      */
     public SourceTime inLoadSince(long loadStartMillis) {
-        boolean isRecent =
-                stampMillis > loadStartMillis && stampMillis <= readMillis + EventTime.USUALLY_AHEAD_AT_MOST.toMillis();
+        boolean isAhead = readMillis >= EventTime.FIRST_REAL_MILLIS
+                && stampMillis > readMillis + EventTime.USUALLY_AHEAD_AT_MOST.toMillis();
+        boolean isRecent = stampMillis > loadStartMillis && !isAhead;
         return new SourceTime(isRecent ? stampMillis : NO_STAMP, sentAfterMillis, readMillis, isRecent);
     }
 

@@ -37,6 +37,7 @@ record Shape(WireType wireType, BiConsumer<Object, ByteWriter> writer, Function<
             int.class, INT,
             Integer.class, INT,
             boolean.class, BOOLEAN,
+            Boolean.class, BOOLEAN,
             byte[].class, BYTES,
             String.class, STRING);
 

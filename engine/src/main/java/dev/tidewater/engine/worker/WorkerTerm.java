@@ -156,6 +156,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 this::wake);
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
+        inputs.hideDeletedRowsFrom(stage -> job.stages().get(stage).needsOnlyLatestRows());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         BroadcastCopies broadcasts = BroadcastCopies.of(job, ports, this::wake);

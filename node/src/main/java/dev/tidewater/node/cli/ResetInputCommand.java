@@ -15,7 +15,7 @@ final class ResetInputCommand extends InputCommand {
             names = "--to",
             required = true,
             paramLabel = "POSITION",
-            description = "earliest, latest, or offsets by partition such as 0=120,3=75.")
+            description = "earliest, latest, past-gaps for a table, or offsets by partition such as 0=120,3=75.")
     private String to;
 
     @Override

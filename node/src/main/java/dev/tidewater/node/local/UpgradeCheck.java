@@ -22,6 +22,9 @@ record UpgradeCheck(Code running, LoadedJob next) {
         JobSchema schema = next.code().schema();
         Optional<String> refusal = diff.obstacle(options.drops(), starts.topicsIn(next.job()))
                 .or(() -> misplacedStart(starts, diff))
+                .or(() -> starts.doubtAbout(next.job().stages().stream()
+                        .filter(stage -> !diff.isKept(stage.name()))
+                        .toList()))
                 .or(() -> Compatibility.ofState(schema, List.of(running.schema().carriedOverTo(schema))));
         return new UpgradePreview(parts.kept(), parts.added(), parts.dropped(), diff.changesGraph(), refusal);
     }

@@ -139,6 +139,10 @@ final class Export {
         if (!place.input().growths().isEmpty()) {
             out.writeNumberField("grown_to", place.input().growths().getLast().partitions());
         }
+        ExportedPast.write(place.input().past(), out);
+        if (part.source().allUnreadSinceMillis() != 0) {
+            out.writeNumberField("unread_since", part.source().allUnreadSinceMillis());
+        }
         out.writeArrayFieldStart("ahead");
         for (SlicePosition lead : part.source().leads()) {
             out.writeStartObject();

@@ -1,6 +1,7 @@
 package dev.tidewater.node.state;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,16 @@ record ExportLine(Map<?, ?> fields) {
             // It is refused below, with the field's name.
         }
         throw new IllegalArgumentException("it needs a whole number for \"" + name + "\"");
+    }
+
+    Optional<Boolean> optionalFlag(String name) {
+        if (!fields.containsKey(name)) {
+            return Optional.empty();
+        }
+        if (fields.get(name) instanceof Boolean flag) {
+            return Optional.of(flag);
+        }
+        throw new IllegalArgumentException("it needs true or false for \"" + name + "\"");
     }
 
     OptionalLong optionalNumber(String name) {

@@ -51,9 +51,11 @@ final class ExportedRanges implements StartPositions {
         Optional<TopicId> id =
                 line.fields().get("topic_id") instanceof String text ? Optional.of(topicId(text)) : Optional.empty();
         Savepoint.Input input = new Savepoint.Input(
-                stage.stage().name(), line.text("topic"), stage.stage().isInternal(), stage.partitions(), id);
+                        stage.stage().name(), line.text("topic"), stage.stage().isInternal(), stage.partitions(), id)
+                .withPast(ExportedPast.read(line));
         if (!inputs.computeIfAbsent(input.stage(), _ -> input).equals(input)) {
-            throw new IllegalArgumentException("another range of stage " + input.stage() + " is of another topic");
+            throw new IllegalArgumentException("another range of stage " + input.stage()
+                    + " is of another topic, or differs in begun, load_start or its tombstones");
         }
         SlicePosition whole = leadOf(line);
         List<SlicePosition> leads =
@@ -65,6 +67,7 @@ final class ExportedRanges implements StartPositions {
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
                         .withReadEnds(readEndsOf(line))
+                        .withUnreadSince(line.optionalNumber("unread_since").orElse(0), 0)
                         .stoppingBefore(futureRecordsOf(line))
                         .noting(notesOf(line)));
     }

@@ -7,6 +7,7 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.FinishedCopies;
 import dev.tidewater.engine.storage.savepoint.SavedPositions;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -152,6 +153,7 @@ public final class StoredSavepoints {
                                         + ", which only the job's code has. Copy its unread records with a producer that has that hash"));
         SavedPositions saved = new SavedPositions(savepoint, savepoint.inputs().indexOf(input));
         boolean timed = savepoint.writers().getLast().hasEventTimeIn(input.stage());
+        long begunMillis = System.currentTimeMillis();
         return UnreadCopy.run(
                 kafkaConfig, input, saved, partitioner, timed, target, order, onLoss, new UnreadCopy.Progress() {
                     @Override
@@ -161,6 +163,7 @@ public final class StoredSavepoints {
 
                     @Override
                     public void onFinished(TopicId topic) throws IOException {
+                        new FinishedCopies(store).add(id, topic, begunMillis);
                         catalog.finishCopy(id, topic);
                     }
                 });

@@ -72,6 +72,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportTest {
     private static final int KEYS = 300;
@@ -258,11 +259,16 @@ class ImportTest {
                         .toList());
     }
 
-    @Test
-    void theNotesOnUndeclaredStateComeBack() throws IOException {
-        String notes = "\"undeclared\":[{\"state\":\"n\",\"layout\":\"#1\",\"build\":\"b\"}]";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'ahead':[],'undeclared':[{'state':'n','layout':'#1','build':'b'}]",
+                "'begun':true,'load_start':1,'tombstones_kept_ms':2,'tombstones_expired_before':3,'unread_since':4,'ahead':[]"
+            })
+    void theNotesOnUndeclaredStateAndThePastOfAnInputComeBack(String fields) throws IOException {
+        String notes = fields.replace('\'', '"');
         List<String> lines = export(generate("made", ImportTest::everyKind)).stream()
-                .map(line -> line.replace("\"ahead\":[]", "\"ahead\":[]," + notes))
+                .map(line -> line.replace("\"ahead\":[]", notes))
                 .toList();
 
         ExportFiles files = new ExportFiles(List.of(file("a", lines)));

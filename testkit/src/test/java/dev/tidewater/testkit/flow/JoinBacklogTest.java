@@ -53,11 +53,18 @@ class JoinBacklogTest {
         assertThat(rig.results()).containsExactly("ann first none", "ann old basic", "ann prompt ahead");
     }
 
-    @Test
-    void aNewJobShowsABackfillTheRowsThatAreNewerThanIt() {
-        Rig rig = new Rig(Disruption.NONE, JoinBacklogTest::enrich);
-        rig.harness.atOnce(() -> rig.send("left", "ann", "old", 1).send("right", "ann", "basic", 900));
-        assertThat(rig.results()).containsExactly("ann old basic");
+    @ParameterizedTest
+    @EnumSource
+    void anEventOfTheFirstBacklogSeesTheRowOfItsTime(Disruption disruption) {
+        for (long start : List.of(0L, NOW)) {
+            Rig rig = new Rig(disruption, JoinBacklogTest::enrich);
+
+            rig.harness.atOnce(() -> rig.send("right", "ann", "basic", start)
+                    .send("left", "ann", "use", start + 2_000)
+                    .send("right", "ann", "gold", start + 4_000));
+
+            assertThat(rig.results()).containsExactly("ann use basic");
+        }
     }
 
     @Test

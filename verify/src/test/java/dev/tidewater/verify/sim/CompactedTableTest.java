@@ -16,6 +16,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.Test;
 /** A table's topic is compacted while its worker is down. Each reading gives its meter's tariff, or 0 if there is none. */
 class CompactedTableTest {
     private static final String TARIFFS = "tariffs";
+    private static final Remedy PASS_THE_GAPS = new Remedy.ResetInput(TARIFFS, false, List.of(), true);
 
     @Test
     void onlyATableOfWhichNothingNeedsEveryVersionAcceptsCompaction() {
@@ -112,7 +116,7 @@ class CompactedTableTest {
 
         /** A reader cannot tell whether the offset that is gone held a tombstone. */
         @Test
-        void blocksAtAGapThatIsOlderThanTombstonesAreKeptUntilTheyAreKeptLonger() {
+        void blocksAtAGapThatIsOlderThanTombstonesAreKeptUntilAnOperatorAcceptsIt() {
             whileTheWorkerIsDown(400, () -> {
                 setTariff("20");
                 setTariff("30");
@@ -125,10 +129,47 @@ class CompactedTableTest {
             assertThat(counts()).as("results while the table is blocked").containsExactly(10L);
 
             cluster.kafka().setTombstoneRetentionMillis(86_400_000);
-            pass(10);
+            pass(30);
+            assertThat(counts()).as("results once the setting is raised").containsExactly(10L);
+            assertThat(problems())
+                    .anyMatch(problem -> problem.contains("'tidewater reset-input --stage tariffs --to past-gaps'"));
+
+            order(PASS_THE_GAPS);
 
             assertThat(counts()).containsExactly(10L, 30L);
             assertThat(problems()).isEmpty();
+        }
+
+        @Test
+        void blocksAtEachOldGapEvenIfTheSettingWasRaisedWhileNoNodeRan() {
+            assertThat(order(PASS_THE_GAPS).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
+            for (long keptSeconds : List.of(300L, 400L)) {
+                cluster.machines().forEach(Machine::kill);
+                setTariff("20");
+                setTariff("30");
+                only(TARIFFS).compactByKey();
+                pass(keptSeconds);
+                cluster.kafka().setTombstoneRetentionMillis(1000 * (keptSeconds + 100));
+                cluster.machines().forEach(cluster::boot);
+                pass(40);
+
+                assertThat(problems()).anyMatch(problem -> problem.contains("may have missed a deletion"));
+                order(PASS_THE_GAPS);
+                assertThat(problems()).isEmpty();
+            }
+        }
+
+        @Test
+        void goesOnAfterALongOutageIfTheSettingWasRaisedInTime() {
+            whileTheWorkerIsDown(400, () -> {
+                setTariff("20");
+                cluster.kafka().setTombstoneRetentionMillis(86_400_000);
+                setTariff("30");
+            });
+            read();
+
+            assertThat(problems()).isEmpty();
+            assertThat(counts()).containsExactly(10L, 30L);
         }
     }
 
@@ -211,7 +252,7 @@ class CompactedTableTest {
         @Override
         void begin() {
             cluster.kafka().setTombstoneRetentionMillis(300_000);
-            cluster.tap((_, ports) -> slowed(ports));
+            cluster.tap((_, ports) -> readingOnlyTheFirst(ports, TARIFFS, () -> readsOnlyTheFirst));
             List.of("10", "20", "30").forEach(this::setTariff);
         }
 
@@ -224,24 +265,24 @@ class CompactedTableTest {
             startOneWorker();
             whileTheWorkerIsDown(400, () -> readsOnlyTheFirst = false);
         }
+    }
 
-        @SuppressWarnings("unchecked")
-        private Ports slowed(Ports ports) {
-            return LogTap.through(ports, (_, method, arguments) -> {
-                if (readsOnlyTheFirst
-                        && method.getName().equals("readOn")
-                        && ((Partition) arguments[0]).topic().equals(TARIFFS)) {
-                    long offset = (long) arguments[1];
-                    Consumer<Result<Records>> then = (Consumer<Result<Records>>) arguments[4];
-                    Records.Flaw rest = new Records.Flaw(Records.Flaw.Kind.REMOVED, 1, 2);
-                    arguments[4] = (Consumer<Result<Records>>) read -> then.accept(Gaps.stopAtObjection(
-                            offset,
-                            read.map(records -> records.endOffset() > 1 ? records.withFlaws(List.of(rest)) : records),
-                            _ -> Optional.of(Result.failed(Result.Fault.UNAVAILABLE, "timed out"))));
-                }
-                return method.invoke(ports.log(), arguments);
-            });
-        }
+    @SuppressWarnings("unchecked")
+    static Ports readingOnlyTheFirst(Ports ports, String topic, BooleanSupplier isCut) {
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (method.getName().equals("readOn")
+                    && ((Partition) arguments[0]).topic().equals(topic)
+                    && isCut.getAsBoolean()) {
+                long offset = (long) arguments[1];
+                Consumer<Result<Records>> then = (Consumer<Result<Records>>) arguments[4];
+                Records.Flaw rest = new Records.Flaw(Records.Flaw.Kind.REMOVED, 1, 2);
+                arguments[4] = (Consumer<Result<Records>>) read -> then.accept(Gaps.stopAtObjection(
+                        offset,
+                        read.map(records -> records.endOffset() > 1 ? records.withFlaws(List.of(rest)) : records),
+                        _ -> Optional.of(Result.failed(Result.Fault.UNAVAILABLE, "timed out"))));
+            }
+            return method.invoke(ports.log(), arguments);
+        });
     }
 
     abstract static class Tariffs extends StagedCounts {
@@ -299,7 +340,7 @@ class CompactedTableTest {
         readings.join("price", tariffs, (_, tariff) -> price(tariff)).to(StagedCounts.COUNTS);
     }
 
-    private static void joinAsOf(KeyedFlow<String, String> readings, Table<String, String> tariffs) {
+    static void joinAsOf(KeyedFlow<String, String> readings, Table<String, String> tariffs) {
         readings.joinAsOf("price", tariffs, (_, tariff) -> price(tariff)).to(StagedCounts.COUNTS);
     }
 
@@ -320,7 +361,7 @@ class CompactedTableTest {
         return pipeline.job();
     }
 
-    private static Stage.Builder<String, String> topic(String name) {
+    static Stage.Builder<String, String> topic(String name) {
         return Job.reading(name, Codecs.STRING, Codecs.STRING)
                 .eventTime(EventTime.<String>ofRecords(Duration.ofSeconds(1))
                         .idleAfter(Duration.ofSeconds(10))

@@ -11,12 +11,14 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.InputPast;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -120,7 +122,8 @@ final class InputResets {
                 before.loadsVersions(),
                 before.growths().stream().map(growth -> rewound(growth, resets)).toList(),
                 before.countsKnownUpTo(),
-                before.countUsedByAll());
+                before.countUsedByAll(),
+                rewound(before.past(), resets).ifAny());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()
@@ -153,6 +156,11 @@ final class InputResets {
             }
         }
         return after;
+    }
+
+    private static InputPast rewound(InputPast past, List<InputState.Reset> resets) {
+        boolean reusesOffsets = resets.stream().anyMatch(reset -> reset.until() == Long.MAX_VALUE);
+        return reusesOffsets ? past.withAcceptedGaps(Optional.empty()) : past;
     }
 
     private static SchemaVerdict rewound(SchemaVerdict verdict, List<InputState.Reset> resets) {

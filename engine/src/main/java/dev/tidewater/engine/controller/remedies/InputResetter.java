@@ -40,11 +40,13 @@ final class InputResetter {
     private final LeaderContext context;
     private final ControlState state;
     private final InputResets resets;
+    private final TombstoneWatch tombstones;
 
-    InputResetter(LeaderContext context, InputResets resets) {
+    InputResetter(LeaderContext context, InputResets resets, TombstoneWatch tombstones) {
         this.context = context;
         this.state = context.state();
         this.resets = resets;
+        this.tombstones = tombstones;
     }
 
     void assess(Remedy.ResetInput request, Consumer<Assessment> then) {
@@ -66,6 +68,11 @@ final class InputResetter {
     private void measure(Remedy.ResetInput request, int stage, Log.TopicInfo topic, Consumer<Assessment> then) {
         JobTopology.Input input = inputOf(stage);
         List<Target> targets = targetsOf(request, stage, topic);
+        if (request.pastGaps()) {
+            tombstones.assessPassingGaps(
+                    stage, targets.stream().anyMatch(target -> target.loss() == Loss.TRIMMED), then);
+            return;
+        }
         Optional<String> refusal = partitionCountRefusal(stage, topic).or(() -> refusal(request, input, targets));
         if (refusal.isPresent()) {
             then.accept(new Assessment.Refused(refusal.get()));

@@ -34,6 +34,7 @@ public final class Remedies {
     private final GoneWorkers goneWorkers;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
+    private final TombstoneWatch tombstoneWatch;
     private final StoreAcceptor storeAcceptor;
     private final LostTails lostTails;
     private final RepeatedResults repeats;
@@ -73,7 +74,8 @@ public final class Remedies {
         this.adopter = new PartitionAdopter(context, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
-        this.resetter = new InputResetter(context, resets);
+        this.tombstoneWatch = new TombstoneWatch(context);
+        this.resetter = new InputResetter(context, resets, tombstoneWatch);
         this.inputWatch = new InputWatch(context, resets);
     }
 
@@ -95,6 +97,7 @@ public final class Remedies {
 
     public void tick() {
         inputWatch.tick();
+        tombstoneWatch.tick();
         growths.tick();
         harmlessDoubts.tick();
         hungCalls.tick();

@@ -62,7 +62,8 @@ public final class Restoration {
                             layout.inputs().get(i).partitions(),
                             Optional.of(layout.inputs().get(i).state().topicId()),
                             layout.inputs().get(i).state().verdicts(),
-                            KeptHomes.growthsIn(parts, layout, i));
+                            KeptHomes.growthsIn(parts, layout, i),
+                            LoadedTables.pastToSave(job, layout, i).ifAny());
                 })
                 .toList();
     }
@@ -129,7 +130,7 @@ public final class Restoration {
         List<Log.Extent> extents = homes.extents();
         BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) ->
                 GrownOutputs.noteIn(prepared, savepoint, context.ports().log(), restored -> {
-                    JobTopology loaded = LoadedTables.noteIn(restored, savepoint, found.modes(), extents);
+                    JobTopology loaded = LoadedTables.noteIn(restored, savepoint, found, extents);
                     decide(context, origin, savepoint, withVerdicts(loaded, savepoint, found.modes()), found.parts());
                     found.skips().forEach(skip -> context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
                     keepTimeless(context, savepoint, layout, found.modes());

@@ -74,6 +74,8 @@ final class StageStart {
 
     private final Map<Integer, NavigableSet<Integer>> watermarkBounds = new HashMap<>();
 
+    private Optional<Long> copiedSinceMillis = Optional.empty();
+
     /** @param extents of this stage's partitions */
     StageStart(
             Savepoint savepoint,
@@ -114,6 +116,15 @@ final class StageStart {
 
     Mode mode() {
         return mode;
+    }
+
+    /** Says that its topic has the savepoint's unread records, and was empty at a time. */
+    void onCopiedSince(long millis) {
+        copiedSinceMillis = Optional.of(millis);
+    }
+
+    boolean isCopy() {
+        return copiedSinceMillis.isPresent();
     }
 
     SavedPositions saved() {
@@ -252,19 +263,16 @@ final class StageStart {
                     if (mode == Mode.MIRROR) {
                         // A mirror gets each record later than the original, so what was unread there is no older here.
                         return placed.withOffsets(offset -> mirror.orElseThrow().translate(partition, offset))
-                                .withUnreadSince(
-                                        part.source().loadEnd() == 0
-                                                ? part.source().unreadSinceMillis()
-                                                : 0,
-                                        0);
+                                .withUnreadSince(part.source().allUnreadSinceMillis(), 0);
                     }
                     if (mode != Mode.RESUME) {
                         return placed.withOffsets(_ -> offsetOf(partition, 0));
                     }
                     Checkpoint resumed = lossIn(partition).isEmpty()
                             ? placed.withUnreadSince(
-                                    part.source().unreadSinceMillis(),
-                                    part.source().loadEnd())
+                                            part.source().unreadSinceMillis(),
+                                            part.source().loadEnd())
+                                    .withPendingTombstones(part.source().pendingTombstones())
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
                     return resumed.withReadEnds(readEndsOf(partition))
                             .stoppingBefore(futureRecordsOf(partition))
@@ -278,6 +286,7 @@ final class StageStart {
 
         List<StateNote> notes =
                 savedParts().flatMap(part -> part.notes().stream()).distinct().toList();
+        long unreadSinceMillis = unreadSinceMillis(partition);
         List<Checkpoint> parts = new ArrayList<>();
         int from = 0;
         for (int until : boundsOf(partition)) {
@@ -297,12 +306,29 @@ final class StageStart {
                                 layout.has(Feature.PACKED_LAYERS) ? PackedLayers.of(within) : within,
                                 List.of())
                         .noting(notes)
+                        .withUnreadSince(unreadSinceMillis, 0)
                         .withReadEnds(readEndsOf(partition))
                         .stoppingBefore(futureRecordsOf(partition)));
                 from = until;
             }
         }
         return parts;
+    }
+
+    /** A table that has rows needs the age of what it has yet to read, wherever that now lies. It is 0 if that is not known. */
+    private long unreadSinceMillis(int partition) {
+        if (!stage.takesTombstones()) {
+            return 0;
+        }
+        if (!mode.goesOn()) {
+            return copiedSinceMillis.orElse(0L);
+        }
+        return originsOf(partition)
+                .boxed()
+                .flatMap(origin -> savepoint.partsOf(number, origin).stream())
+                .mapToLong(part -> part.source().allUnreadSinceMillis())
+                .min()
+                .orElseThrow();
     }
 
     /**

@@ -8,13 +8,13 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Amounts;
 import dev.tidewater.engine.protocol.AppliedRemedy;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.FinishedCopies;
 import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -34,13 +34,21 @@ import org.slf4j.LoggerFactory;
 final class Starts {
     private static final Logger LOG = LoggerFactory.getLogger(Starts.class);
 
-    /** @param skips for the control log, one for each stage that goes on without input that was lost */
-    record Found(List<Checkpoint> parts, List<AppliedRemedy> skips, List<StageStart.Mode> modes) {
+    /**
+     * @param skips for the control log, one for each stage that goes on without input that was lost
+     * @param copies the stages whose topics 'savepoint copy-unread' has filled
+     */
+    record Found(List<Checkpoint> parts, List<AppliedRemedy> skips, List<StageStart.Mode> modes, List<Integer> copies) {
+        /** Whether a stage's next record is the one that the saved job would have read next. */
+        boolean goesOn(int stage) {
+            return modes.get(stage).goesOn() || copies.contains(stage);
+        }
+
         /** A stage that resumes has no backlog from before its time: all that it has yet to read was the saved job's to count. */
         JobTopology applyTo(JobTopology layout) {
             JobTopology result = layout;
             for (int stage = 0; stage < modes.size(); stage++) {
-                if (modes.get(stage).goesOn()) {
+                if (goesOn(stage)) {
                     result = result.with(
                             stage, layout.inputs().get(stage).state().withBacklogEnds(List.of()));
                 }
@@ -164,27 +172,37 @@ final class Starts {
             next.run();
             return;
         }
+        askStore(() -> new Catalog(context.ports().store()).findUnfinishedCopy(stage.topicId()), unfinished -> {
+            if (unfinished.isPresent()) {
+                refuse.accept("the copy of its unread records to topic "
+                        + stage.stage().input()
+                        + " has failed, or still runs. Start on a topic for which 'tidewater savepoint copy-unread' has succeeded."
+                        + " If those records can no longer be had, delete the object "
+                        + unfinished.get()
+                        + " from the store to go on without them");
+            } else {
+                findFinishedCopy(stage, next);
+            }
+        });
+    }
+
+    private void findFinishedCopy(StageStart stage, Runnable next) {
+        askStore(() -> new FinishedCopies(context.ports().store()).findBegunMillis(stage.topicId()), begun -> {
+            begun.ifPresent(stage::onCopiedSince);
+            next.run();
+        });
+    }
+
+    private <T> void askStore(Tasks.Task<T> question, Consumer<T> onAnswer) {
         Ports ports = context.ports();
-        TopicId topic = stage.topicId();
         new Backoff(ports.loop())
-                .<Optional<String>>persist(
+                .<T>persist(
                         answer -> ports.tasks()
                                 .submit(
                                         Tasks.Kind.UPKEEP,
-                                        () -> new Catalog(ports.store()).findUnfinishedCopy(topic),
+                                        question,
                                         context.obstacle().watching("read the savepoint to start from", answer)),
-                        unfinished -> {
-                            if (unfinished.isPresent()) {
-                                refuse.accept("the copy of its unread records to topic "
-                                        + stage.stage().input()
-                                        + " has failed, or still runs. Start on a topic for which 'tidewater savepoint copy-unread' has succeeded."
-                                        + " If those records can no longer be had, delete the object "
-                                        + unfinished.get()
-                                        + " from the store to go on without them");
-                            } else {
-                                next.run();
-                            }
-                        });
+                        onAnswer);
     }
 
     /** The runs of a stage that is repartitioned are read anyway. */
@@ -200,7 +218,13 @@ final class Starts {
     private void place(int index) {
         if (index == stages.size()) {
             then.accept(new Found(
-                    parts, skips(), stages.stream().map(StageStart::mode).toList()));
+                    parts,
+                    skips(),
+                    stages.stream().map(StageStart::mode).toList(),
+                    IntStream.range(0, index)
+                            .filter(stage -> stages.get(stage).isCopy())
+                            .boxed()
+                            .toList()));
         } else if (stages.get(index).isRepartitioned()) {
             StageStart stage = stages.get(index);
             LOG.info(

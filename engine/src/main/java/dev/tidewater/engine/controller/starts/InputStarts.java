@@ -19,7 +19,33 @@ public record InputStarts(Map<String, StartAt> byTopic, Optional<StartAt> forStr
     public Optional<StartAt> of(Stage<?, ?> stage) {
         return stage.isInternal()
                 ? Optional.empty()
-                : Optional.ofNullable(byTopic.get(stage.input())).or(() -> forStreams.filter(_ -> !stage.readsTable()));
+                : Optional.ofNullable(byTopic.get(stage.input())).or(() -> forStreams.filter(_ -> !leavesOut(stage)));
+    }
+
+    /** Whether a start without a topic has been given, and passes over this stage because it reads a table. */
+    boolean leavesOut(Stage<?, ?> stage) {
+        return forStreams.isPresent()
+                && !byTopic.containsKey(stage.input())
+                && stage.readsTable()
+                && !stage.isStreamAndTable();
+    }
+
+    /**
+     * Why a start that names no topic cannot go for some new stages. A stream that also makes a table would either publish old
+     * results or lack old rows, and only the operator knows which matters. A file or a group names the topics that it has offsets for.
+     */
+    public Optional<String> doubtAbout(List<Stage<?, ?>> stages) {
+        if (forStreams
+                .filter(start -> start instanceof StartAt.Latest || start instanceof StartAt.Time)
+                .isEmpty()) {
+            return Optional.empty();
+        }
+        return stages.stream()
+                .filter(stage -> stage.isStreamAndTable() && !byTopic.containsKey(stage.input()))
+                .findFirst()
+                .map(stage -> ("topic %1$s is a stream, and also makes a table with asTable(), so --start must name it."
+                                + " Add --start %1$s=earliest if the table needs all its records, or else --start %1$s=WHERE")
+                        .formatted(stage.input()));
     }
 
     /** The inputs of a job that have been given a start. */

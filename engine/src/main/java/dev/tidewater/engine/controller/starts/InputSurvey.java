@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.InputPast;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Topics;
@@ -21,9 +22,13 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks Kafka what a job's topics hold, and works out how its stages would begin if they were new. It changes nothing. */
 public final class InputSurvey {
+    private static final Logger LOG = LoggerFactory.getLogger(InputSurvey.class);
+
     /**
      * The job as if all its stages were new. The lists are by partition id.
      *
@@ -67,13 +72,27 @@ public final class InputSurvey {
                     this.<Log.Extent>askEach(
                             layout.inputPartitions(),
                             (id, answer) -> ports.log().extent(layout.source(id), answer),
-                            extents -> then.accept(
-                                    new Found(withBacklogs(layout, extents), extents, usualOffsets(layout, extents))));
+                            extents -> then.accept(new Found(
+                                    withPasts(withBacklogs(layout, extents)), extents, usualOffsets(layout, extents))));
                 });
     }
 
     /** Moves the offsets of some stages to where an operator wants them. Goes on only if their topics have those offsets. */
     public void place(
+            Found found, InputStarts starts, IntPredicate stages, Consumer<String> onRefused, Consumer<Found> then) {
+        List<Stage<?, ?>> placed = IntStream.range(0, job.stages().size())
+                .filter(stages)
+                .<Stage<?, ?>>mapToObj(job.stages()::get)
+                .toList();
+        placed.stream()
+                .filter(starts::leavesOut)
+                .forEach(table -> LOG.info(
+                        "--start without a topic does not go for the table {}, which is read from its earliest record",
+                        table.input()));
+        starts.doubtAbout(placed).ifPresentOrElse(onRefused, () -> placeEach(found, starts, stages, onRefused, then));
+    }
+
+    private void placeEach(
             Found found, InputStarts starts, IntPredicate stages, Consumer<String> onRefused, Consumer<Found> then) {
         OptionalInt next = IntStream.range(0, job.stages().size())
                 .filter(stages)
@@ -93,7 +112,7 @@ public final class InputSurvey {
                 own -> {
                     List<Long> offsets = new ArrayList<>(found.offsets());
                     IntStream.range(0, ids.size()).forEach(index -> offsets.set(ids.get(index), own.get(index)));
-                    place(
+                    placeEach(
                             new Found(found.layout(), found.extents(), offsets),
                             starts,
                             stages.and(other -> other > stage),
@@ -177,6 +196,21 @@ public final class InputSurvey {
                 info.partitions(),
                 stage.onTimer() != null,
                 InputState.of(info.id()).withAwaits(awaits));
+    }
+
+    private JobTopology withPasts(JobTopology layout) {
+        JobTopology result = layout;
+        for (int stage = 0; stage < layout.inputs().size(); stage++) {
+            InputPast past = pastOfNew(job.stages().get(stage));
+            result = result.with(
+                    stage, layout.inputs().get(stage).state().withPast(past).asStoredIn(layout));
+        }
+        return result;
+    }
+
+    private InputPast pastOfNew(Stage<?, ?> stage) {
+        InputPast past = stage.startsAfter().isEmpty() ? InputPast.UNKNOWN : InputPast.UNKNOWN.withBegun(false);
+        return job.isAwaited(stage) ? past.withLoadStart(ports.loop().wallMillis()) : past;
     }
 
     private JobTopology withBacklogs(JobTopology layout, List<Log.Extent> extents) {

@@ -10,6 +10,8 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.SstName;
@@ -54,7 +56,7 @@ final class PreloadWriter {
 
     PreloadWriter(
             LeaderContext context,
-            String instance,
+            JobTopology topology,
             Stage<?, ?> stage,
             List<Partition> partitions,
             boolean acceptsDoubts,
@@ -78,7 +80,8 @@ final class PreloadWriter {
                         ports.store(),
                         context.settings().blockBytes(),
                         (int) Math.min(BUFFER_BYTES, context.settings().snapshotJournalBytes()),
-                        () -> new SstName(instance, new Term(0), lastFile.incrementAndGet()).toString()));
+                        () -> new SstName(topology.instance(), new Term(0), lastFile.incrementAndGet()).toString()),
+                topology.has(Feature.TABLE_RECORDS));
     }
 
     void start() {

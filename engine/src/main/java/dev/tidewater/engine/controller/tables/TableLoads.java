@@ -87,13 +87,7 @@ final class TableLoads {
         }
 
         private void write() {
-            new PreloadWriter(
-                            context,
-                            topology.instance(),
-                            stage,
-                            partitions,
-                            acceptedTopics.contains(stage.input()),
-                            this)
+            new PreloadWriter(context, topology, stage, partitions, acceptedTopics.contains(stage.input()), this)
                     .start();
         }
 

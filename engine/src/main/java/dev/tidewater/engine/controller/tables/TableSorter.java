@@ -9,6 +9,7 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Groups;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
 import dev.tidewater.engine.storage.savepoint.PreloadFile;
 import dev.tidewater.engine.storage.savepoint.SstSorter;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
@@ -21,7 +22,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -46,10 +49,19 @@ final class TableSorter implements AutoCloseable {
     private final Stage<?, ?> stage;
     private final SstSorter sorter;
     private final TopicHistory topic;
+    private final boolean keepsReplacedRows;
+
+    /** By partition: the leader epoch that it was read in, where its last gap ends, and the tombstones that delete rows of its file. */
+    private final Map<Integer, Integer> servingEpochs = new HashMap<>();
+
+    private final Map<Integer, Long> cleanedUntil = new HashMap<>();
+    private final Map<Integer, PendingTombstones> pending = new HashMap<>();
     private final CellWriter cells = new CellWriter();
     private final CellReader cell = new CellReader();
 
-    TableSorter(Stage<?, ?> stage, TopicHistory topic, SstSorter sorter) {
+    /** @param guardsTombstones whether every worker knows of {@link PendingTombstones} */
+    TableSorter(Stage<?, ?> stage, TopicHistory topic, SstSorter sorter, boolean guardsTombstones) {
+        this.keepsReplacedRows = guardsTombstones && !stage.needsOnlyLatestRows();
         this.stage = stage;
         this.topic = topic;
         this.sorter = sorter;
@@ -66,7 +78,11 @@ final class TableSorter implements AutoCloseable {
 
     /** Must be given each partition's records in order. */
     void add(int partition, Records records) throws IOException {
-        records.flaws().stream().filter(Records.Flaw::isRemoval).forEach(gap -> topic.onGap(partition, gap.from()));
+        records.flaws().stream().filter(Records.Flaw::isRemoval).forEach(gap -> {
+            topic.onGap(partition, gap.from());
+            cleanedUntil.put(partition, gap.until());
+        });
+        servingEpochs.put(partition, records.servingEpoch());
         for (int i = 0; i < records.count(); i++) {
             long offset = records.offsets()[i];
             byte[] key = keyOf(records, i);
@@ -109,7 +125,8 @@ final class TableSorter implements AutoCloseable {
         for (int partition = 0; partition < topic.partitions(); partition++) {
             Optional<SstFile> file =
                     sorter.upload(partition).stream().map(SstView::run).findAny();
-            preloads.add(new TableLoad.Preload(file, topic.olderPartEnd(partition)));
+            preloads.add(new TableLoad.Preload(
+                    file, topic.olderPartEnd(partition), Optional.ofNullable(pending.get(partition))));
         }
         return preloads;
     }
@@ -158,12 +175,25 @@ final class TableSorter implements AutoCloseable {
             return true;
         }
 
-        /** A row that Kafka replaces is left out if the stage allows it, since a tombstone may expire before the range gets to it. */
         private void placeRow(EarlierCounts counts, int partition, long offset) throws IOException {
             KeyHistory key = rankedHistory();
-            if (!(key.goesOnInKafka() && stage.acceptsCompaction())) {
-                place(counts.presentPartition(), key.rankOf(partition, offset), partition, offset);
+            if (key.goesOnInKafka() && stage.acceptsCompaction()) {
+                KeyHistory.Version newest = key.newest();
+                if (!keepsReplacedRows || mayExpireAnyTime(newest)) {
+                    return;
+                }
+                if (newest.isTombstone() && offset < topic.olderPartEnd(partition)) {
+                    int epoch = servingEpochs.getOrDefault(newest.partition(), Records.NO_EPOCH);
+                    pending.merge(
+                            newest.partition(), PendingTombstones.at(newest.offset(), epoch), PendingTombstones::and);
+                }
             }
+            place(counts.presentPartition(), key.rankOf(partition, offset), partition, offset);
+        }
+
+        /** The cleaner has been past such a tombstone, and would have removed its rows if they were in its own partition. */
+        private boolean mayExpireAnyTime(KeyHistory.Version version) {
+            return version.isTombstone() && version.offset() <= cleanedUntil.getOrDefault(version.partition(), -1L);
         }
 
         private void place(int file, int rank, int partition, long offset) throws IOException {

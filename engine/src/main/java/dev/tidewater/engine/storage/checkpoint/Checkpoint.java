@@ -305,6 +305,11 @@ public record Checkpoint(
                 : withSource(source.withUnreadSince(millis).loadingUntil(loadEnd));
     }
 
+    /** See {@link SourcePosition#pendingTombstones}. */
+    public Checkpoint withPendingTombstones(Optional<PendingTombstones> pending) {
+        return pending.equals(source.pendingTombstones()) ? this : withSource(source.withPendingTombstones(pending));
+    }
+
     /** Adds commits of this epoch to the lineage. */
     public Checkpoint followedBy(Span commits) {
         List<Span> longer = new ArrayList<>(spans);

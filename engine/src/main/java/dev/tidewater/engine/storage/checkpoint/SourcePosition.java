@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param unreadSinceMillis for a table, a time before which no record from the offset on was appended; or 0.
  *     While the table loads, that holds only from the load's end on
  * @param loadEnd for a table that is loading, where its partition ended when the load began; or 0
+ * @param pendingTombstones those at or beyond the offset that delete rows which the load has taken
  */
 public record SourcePosition(
         @Field(3) long offset,
@@ -31,10 +33,11 @@ public record SourcePosition(
         @Field(8) List<LeaderEpochEnd> readEnds,
         @Field(31) List<FutureRecord> futureRecords,
         @Field(value = 161, optional = true) long unreadSinceMillis,
-        @Field(value = 210, optional = true) long loadEnd) {
+        @Field(value = 210, optional = true) long loadEnd,
+        @Field(117) Optional<PendingTombstones> pendingTombstones) {
     /** At offsets that nobody has read up to. */
     public static SourcePosition at(long offset, long watermark, List<SlicePosition> leads) {
-        return new SourcePosition(offset, watermark, leads, List.of(), List.of(), 0, 0);
+        return new SourcePosition(offset, watermark, leads, List.of(), List.of(), 0, 0, Optional.empty());
     }
 
     /** Where the keys of a slice go on, given the closing checkpoints of the epochs that together held them. */
@@ -59,6 +62,9 @@ public record SourcePosition(
                             new SlicePosition(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
         }
         return at(offset, watermark, leads)
+                .withPendingTombstones(parts.stream()
+                        .flatMap(part -> part.pendingTombstones.stream())
+                        .reduce(PendingTombstones::and))
                 .loadingUntil(
                         parts.stream().mapToLong(SourcePosition::loadEnd).max().orElseThrow())
                 .withReadEnds(
@@ -78,26 +84,60 @@ public record SourcePosition(
                 LeaderEpochEnd.from(newOffset, readEnds),
                 keeping(futureRecords, record -> record.offset() >= newOffset),
                 unreadSinceMillis,
-                loadEnd > newOffset ? loadEnd : 0);
+                loadEnd > newOffset ? loadEnd : 0,
+                PendingTombstones.leftAt(newOffset, pendingTombstones));
     }
 
     SourcePosition withReadEnds(List<LeaderEpochEnd> ends) {
         return new SourcePosition(
-                offset, watermark, leads, LeaderEpochEnd.from(offset, ends), futureRecords, unreadSinceMillis, loadEnd);
+                offset,
+                watermark,
+                leads,
+                LeaderEpochEnd.from(offset, ends),
+                futureRecords,
+                unreadSinceMillis,
+                loadEnd,
+                pendingTombstones);
     }
 
     SourcePosition stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
-        return new SourcePosition(offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd);
+        return new SourcePosition(
+                offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd, pendingTombstones);
     }
 
     SourcePosition withUnreadSince(long millis) {
-        return new SourcePosition(offset, watermark, leads, readEnds, futureRecords, millis, loadEnd);
+        return new SourcePosition(
+                offset, watermark, leads, readEnds, futureRecords, millis, loadEnd, pendingTombstones);
     }
 
     SourcePosition loadingUntil(long end) {
         return new SourcePosition(
-                offset, watermark, leads, readEnds, futureRecords, unreadSinceMillis, end > offset ? end : 0);
+                offset,
+                watermark,
+                leads,
+                readEnds,
+                futureRecords,
+                unreadSinceMillis,
+                end > offset ? end : 0,
+                pendingTombstones);
+    }
+
+    SourcePosition withPendingTombstones(Optional<PendingTombstones> pending) {
+        return new SourcePosition(
+                offset,
+                watermark,
+                leads,
+                readEnds,
+                futureRecords,
+                unreadSinceMillis,
+                loadEnd,
+                PendingTombstones.leftAt(offset, pending));
+    }
+
+    /** A time before which no record from the offset on was appended, even in a load; or 0. */
+    public long allUnreadSinceMillis() {
+        return loadEnd == 0 ? unreadSinceMillis : 0;
     }
 
     List<SlicePosition> segmentsOf(Slice slice) {
@@ -130,6 +170,7 @@ public record SourcePosition(
                 moved.stream().filter(segment -> segment.offset() > lowest).toList();
         return at(lowest, highestThere, ahead)
                 .loadingUntil(loadEnd)
+                .withPendingTombstones(pendingTombstones)
                 .stoppingBefore(futureRecords.stream())
                 .withUnreadSince(unreadSinceMillis);
     }

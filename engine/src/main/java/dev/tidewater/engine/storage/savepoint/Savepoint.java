@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.InputPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -120,6 +121,7 @@ public record Savepoint(
      *
      * @param topicId that of the topic which the parts' offsets belong to; version 0.1 did not keep it
      * @param growths those that its parts read by. Its partitions are then only the homes of its keys
+     * @param recordedPast see {@link #past}
      */
     public record Input(
             @Field(1) String stage,
@@ -128,14 +130,23 @@ public record Savepoint(
             @Field(4) int partitions,
             @Field(5) Optional<TopicId> topicId,
             @Field(250) List<SchemaVerdict> verdicts,
-            @Field(380) List<Growth> growths) {
+            @Field(380) List<Growth> growths,
+            @Field(110) Optional<InputPast> recordedPast) {
         public Input(String stage, String topic, boolean isInternal, int partitions, Optional<TopicId> topicId) {
-            this(stage, topic, isInternal, partitions, topicId, List.of(), List.of());
+            this(stage, topic, isInternal, partitions, topicId, List.of(), List.of(), Optional.empty());
         }
 
         /** Of an unknown topic of that name. */
         public Input(String stage, String topic, boolean isInternal, int partitions) {
             this(stage, topic, isInternal, partitions, Optional.empty());
+        }
+
+        public InputPast past() {
+            return recordedPast.orElse(InputPast.UNKNOWN);
+        }
+
+        public Input withPast(InputPast past) {
+            return new Input(stage, topic, isInternal, partitions, topicId, verdicts, growths, past.ifAny());
         }
     }
 

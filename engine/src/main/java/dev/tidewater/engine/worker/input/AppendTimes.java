@@ -1,9 +1,12 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.port.Records.Flaw;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one range knows of the age of its unread records: whatever lies past an end that a read saw was appended after that read. */
@@ -19,17 +22,19 @@ final class AppendTimes {
     private final Checkpoint start;
     private long passedMillis;
     private long loadEnd;
+    private Optional<PendingTombstones> pending;
     private @Nullable End ahead;
 
     AppendTimes(Checkpoint start) {
         this.start = start;
+        this.pending = start.source().pendingTombstones();
         this.loadEnd = start.source().loadEnd();
         this.passedMillis = start.source().unreadSinceMillis();
     }
 
     /**
-     * A range that has taken no row from the log can miss only the deletions of those that it takes from now on, as long as it takes
-     * none that is {@linkplain DeletedRows deleted already}. If it may have taken some, it goes by the time when the job was created.
+     * A range that has taken no row from the log can miss only the deletions of those that it takes from now on, apart from those
+     * that are {@linkplain DeletedRows deleted already}. If it may have taken some, it goes by the time when the job was created.
      *
      * @param endOffset where the partition ends now
      */
@@ -52,6 +57,28 @@ final class AppendTimes {
                 ? nowMillis
                 : input.tableLoad().map(TableLoad::startedMillis).orElse(0L);
         loadEnd = Math.max(backlogEnd, isNew ? endOffset : loadEnd);
+        input.preloadOf(partition).flatMap(TableLoad.Preload::pendingTombstones).ifPresent(this::expect);
+    }
+
+    /** Says that the range may take rows which these delete. */
+    void expect(PendingTombstones tombstones) {
+        pending = tombstones.addedTo(pending);
+    }
+
+    Optional<PendingTombstones> pendingAt(long position) {
+        return PendingTombstones.leftAt(position, pending);
+    }
+
+    /** No tombstone that the range needs from a gap can have been removed sooner than its retention after this time. */
+    long neededSince(Flaw gap, int servingEpoch, InputState input, int partition) {
+        if (pending.isEmpty() || !pending.get().mayBeLostIn(gap.from(), gap.until(), servingEpoch)) {
+            return since(gap.from());
+        }
+        boolean isPastTheBacklog = Math.max(gap.from(), pending.get().from()) >= input.backlogEndOf(partition);
+        return input.tableLoad()
+                .filter(_ -> isPastTheBacklog)
+                .map(TableLoad::startedMillis)
+                .orElse(LONG_AGO_MILLIS);
     }
 
     long loadEnd() {

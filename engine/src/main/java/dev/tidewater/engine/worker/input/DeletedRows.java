@@ -5,8 +5,10 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -14,13 +16,13 @@ import java.util.SequencedSet;
 import java.util.function.BiConsumer;
 
 /**
- * Keeps a table that is loading from taking a row that was deleted before the load began. Each replica is compacted by itself, so one
+ * Keeps a table that is loading from keeping a row that was deleted before the load began. Each replica is compacted by itself, so one
  * may still have such a row while another has lost even its tombstone. If the lead passed from the first to the second, the row would
  * stay for ever.
  *
- * <p>So a read is used only after a {@link TombstoneScan} of the same replica, and without the rows that this finds. That is what
- * compaction would leave of it. The deletion of any other row is younger than the load, and {@link TombstoneGuard} sees to those.
- * Nothing is stored: a new owner scans for itself. One scan runs at a time, which bounds their memory.
+ * <p>So a read is used only after a {@link TombstoneScan} of the same replica. A row that no join could see is left out. Any
+ * other is passed on, and its range notes the {@link PendingTombstones}. {@link TombstoneGuard} sees to those, and to deletions that are
+ * younger than the load. A new owner scans for itself. One scan runs at a time, which bounds their memory.
  */
 final class DeletedRows {
     private static final int MAX_READ_BYTES = 1 << 20;
@@ -52,8 +54,21 @@ final class DeletedRows {
         return !line.isEmpty() && line.contains(partition);
     }
 
-    /** Returns nothing if the read has to be made again after a scan, which this then begins. */
-    Optional<Records> dropFrom(int partition, Partition source, long offset, Records records, long loadEnd) {
+    /**
+     * Returns nothing if the read has to be made again after a scan, which this then begins.
+     *
+     * @param queues the partition's, of which any may take the read
+     * @param hidingUntil a row is left out if a tombstone before this offset deletes it
+     */
+    Optional<Records> dropFrom(
+            int partition, Partition source, long offset, Records records, List<InputQueue> queues, long hidingUntil) {
+        List<InputQueue> loading = queues.stream()
+                .filter(queue -> queue.readOffset() < queue.loadEnd())
+                .toList();
+        long loadEnd = loading.stream().mapToLong(InputQueue::loadEnd).max().orElse(0);
+        if (loadEnd == 0) {
+            forget(partition);
+        }
         if (offset >= loadEnd || records.count() == 0 || records.servingEpoch() == Records.NO_EPOCH) {
             return Optional.of(records);
         }
@@ -62,9 +77,14 @@ final class DeletedRows {
         }
         TombstoneScan scan = scans.get(partition);
         if (scan == null || !scan.covers(source, offset, records, loadEnd)) {
-            scans.put(partition, new TombstoneScan(source, records.servingEpoch(), offset, loadEnd, tombstoneBytes));
+            scans.put(
+                    partition,
+                    new TombstoneScan(source, records.servingEpoch(), offset, loadEnd, hidingUntil, tombstoneBytes));
         } else if (scan.isDone()) {
-            return Optional.of(records.without(scan::isDeleted));
+            loading.stream()
+                    .flatMap(queue -> queue.appendTimes().stream())
+                    .forEach(times -> scan.pending().ifPresent(times::expect));
+            return Optional.of(records.without(scan::isHidden));
         }
         line.add(partition);
         if (line.size() == 1) {

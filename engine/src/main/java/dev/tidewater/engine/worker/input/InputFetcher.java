@@ -16,6 +16,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.TopicUse;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -91,6 +92,7 @@ public final class InputFetcher {
     private final PreloadReader preloads;
     private final PlacementWatches placements;
     private IntPredicate takesTombstones = _ -> false;
+    private IntPredicate needsOnlyLatestRows = _ -> false;
     private IntPredicate needsWholeBacklog = _ -> false;
     private IntPredicate canFollowGrowth = _ -> false;
     private Runnable onSighting = () -> {};
@@ -156,6 +158,11 @@ public final class InputFetcher {
     /** Says which stages take tombstones. Even if they accept compaction, they do not accept the loss of one. */
     public void guardTombstonesOf(IntPredicate stages) {
         takesTombstones = stages;
+    }
+
+    /** Says which of those may do without the rows that were deleted before the job began. */
+    public void hideDeletedRowsFrom(IntPredicate stages) {
+        needsOnlyLatestRows = stages;
     }
 
     /** Says which others have no allowance for gaps in a new job's backlog. */
@@ -513,17 +520,25 @@ public final class InputFetcher {
         if (!guardsTombstones(layout.stageOf(partition)) || !(read instanceof Result.Ok<Records>(Records records))) {
             return Optional.of(read);
         }
-        long loadEnd = queues.getOrDefault(partition, List.of()).stream()
-                .filter(queue -> queue.readOffset() < queue.loadEnd())
-                .mapToLong(InputQueue::loadEnd)
-                .max()
-                .orElse(0);
-        if (loadEnd == 0) {
-            deletedRows.forget(partition);
-        }
         return deletedRows
-                .dropFrom(partition, layout.source(partition), offset, records, loadEnd)
+                .dropFrom(
+                        partition,
+                        layout.source(partition),
+                        offset,
+                        records,
+                        queues.getOrDefault(partition, List.of()),
+                        hidingUntil(partition))
                 .map(Result::ok);
+    }
+
+    private long hidingUntil(int partition) {
+        if (!layout.has(Feature.TABLE_RECORDS)) {
+            // The next owner may be of a build that would not guard the tombstone.
+            return Long.MAX_VALUE;
+        }
+        return needsOnlyLatestRows.test(layout.stageOf(partition))
+                ? inputOf(partition).backlogEndOf(layout.locate(partition).index())
+                : 0;
     }
 
     /** Others' topics have gaps of their own, where transactions end or compaction is wanted. */
@@ -538,7 +553,7 @@ public final class InputFetcher {
             tombstones.beginNewRanges(open, inputOf(partition), source.index(), records.endOffset());
         }
         if (guardsTombstones(stage)) {
-            return tombstones.stopAtOldGap(source, offset, open, read);
+            return tombstones.stopAtOldGap(layout, partition, offset, open, read);
         }
         // A table that needs every version would join later records with an older one that it has already read.
         long allowedUntil = takesTombstones.or(needsWholeBacklog).test(stage)

@@ -85,7 +85,7 @@ final class InputProblems {
         return "tidewater follow-input --stage " + CallSite.quoted(stage);
     }
 
-    private static String reset(String stage, String position) {
+    static String reset(String stage, String position) {
         String quoted = stage.matches("[\\w.-]+") ? stage : '"' + stage + '"';
         return "tidewater reset-input --stage " + quoted + " --to " + position;
     }

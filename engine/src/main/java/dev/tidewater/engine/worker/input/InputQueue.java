@@ -13,6 +13,7 @@ import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -261,7 +262,13 @@ public final class InputQueue implements RangeInput {
 
     @Override
     public Checkpoint withAppendTimes(Checkpoint sealed) {
-        return sealed.withUnreadSince(unreadSinceMillis(sealed.offset()), loadEnd());
+        return sealed.withUnreadSince(unreadSinceMillis(sealed.offset()), loadEnd())
+                .withPendingTombstones(pendingTombstones(sealed.offset()));
+    }
+
+    /** For a checkpoint at a position; see {@link SourcePosition#pendingTombstones}. */
+    public Optional<PendingTombstones> pendingTombstones(long position) {
+        return appendTimes == null ? Optional.empty() : appendTimes.pendingAt(position);
     }
 
     /** See {@link SourcePosition#loadEnd}. */

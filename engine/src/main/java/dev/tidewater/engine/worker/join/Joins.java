@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
@@ -10,7 +9,6 @@ import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
@@ -170,7 +168,7 @@ public final class Joins {
     }
 
     /**
-     * It is the end of time if the clock was a test's, or if the table has lost input. What is written to mend that is newer than the
+     * It is the end of time if nothing has recorded it, or if the table has lost input. What is written to mend that is newer than the
      * events that wait for it.
      */
     private long loadStartOf(int stage) {
@@ -181,12 +179,12 @@ public final class Joins {
                 .flatMap(stream -> job.awaitedBy(stream).stream())
                 .map(table -> topology.inputs().get(job.stages().indexOf(table)).state())
                 .toList();
-        long startMillis = tables.stream()
-                .flatMap(table -> table.tableLoad().stream())
-                .mapToLong(TableLoad::startedMillis)
-                .reduce(topology.createdMillis(), Math::max);
         boolean isWhole = tables.stream().allMatch(table -> table.resets().isEmpty());
-        return isWhole && startMillis >= EventTime.FIRST_REAL_MILLIS ? startMillis : Long.MAX_VALUE;
+        return tables.stream()
+                .flatMap(table -> table.loadStartMillis(topology.createdMillis()).stream())
+                .max(Long::compare)
+                .filter(_ -> isWhole)
+                .orElse(Long.MAX_VALUE);
     }
 
     private SenderProgress progressOf(List<String> senders, InputQueue input) {

@@ -258,7 +258,10 @@ public final class RangeProcessor {
         Optional<FutureRecord> future = unsealedFutureRecord();
         // Only restatements carry it. An earlier time is still true of a later offset.
         long unreadSinceMillis = home.unreadSinceMillis(offset);
-        if (sealed.source().unreadSinceMillis() == 0 && unreadSinceMillis != 0) {
+        // Nor may a row be committed before the place of its tombstone is.
+        boolean hasNewTombstones = home.pendingTombstones(offset).isPresent()
+                && !home.pendingTombstones(offset).equals(sealed.source().pendingTombstones());
+        if (hasNewTombstones || (sealed.source().unreadSinceMillis() == 0 && unreadSinceMillis != 0)) {
             workshop.committer().restateSoon();
         }
         if (offset == sealed.offset()

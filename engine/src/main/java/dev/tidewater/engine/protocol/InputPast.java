@@ -1,0 +1,62 @@
+package dev.tidewater.engine.protocol;
+
+import dev.tidewater.engine.wire.Field;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What is recorded about one side of a join, or a table, because Kafka cannot tell it later. It is kept in the control log, in
+ * savepoints and in exports. A part that is empty was never recorded, as by commit d85756c7, or without {@link Feature#TABLE_RECORDS}.
+ *
+ * @param hasBegun for a stream that starts after tables, whether their first load has ended
+ * @param loadStartMillis for a stage that such a stream waits for, when that load began. Earlier events are a backfill
+ * @param retention for a stage that takes tombstones
+ * @param acceptedGaps for such a stage, those that an operator has said to pass
+ */
+public record InputPast(
+        @Field(1) Optional<Boolean> hasBegun,
+        @Field(2) Optional<Long> loadStartMillis,
+        @Field(3) Optional<TombstoneRetention> retention,
+        @Field(4) Optional<AcceptedGaps> acceptedGaps) {
+    public static final InputPast UNKNOWN =
+            new InputPast(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+
+    /**
+     * All gaps before the ends that a topic had at one time.
+     *
+     * @param ends by partition
+     * @param askedMillis whatever lies beyond them was appended after this time
+     */
+    public record AcceptedGaps(
+            @Field(1) List<Long> ends, @Field(2) long askedMillis) {
+        public boolean include(int partition, long gapUntil) {
+            return partition < ends.size() && gapUntil <= ends.get(partition);
+        }
+    }
+
+    public InputPast withBegun(boolean begun) {
+        return new InputPast(Optional.of(begun), loadStartMillis, retention, acceptedGaps);
+    }
+
+    public InputPast withLoadStart(long millis) {
+        return new InputPast(hasBegun, Optional.of(millis), retention, acceptedGaps);
+    }
+
+    public InputPast withRetention(Optional<TombstoneRetention> seen) {
+        return new InputPast(hasBegun, loadStartMillis, seen, acceptedGaps);
+    }
+
+    public InputPast withAcceptedGaps(Optional<AcceptedGaps> gaps) {
+        return new InputPast(hasBegun, loadStartMillis, retention, gaps);
+    }
+
+    /** The retention of tombstones, given the value that the topic has now. */
+    public TombstoneRetention retentionSeenAs(long keptMillis, long nowMillis) {
+        return retention.map(seen -> seen.seenAs(keptMillis, nowMillis)).orElse(new TombstoneRetention(keptMillis, 0));
+    }
+
+    /** As it is stored, so that other inputs take no room for it. */
+    public Optional<InputPast> ifAny() {
+        return equals(UNKNOWN) ? Optional.empty() : Optional.of(this);
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tidewater.node.state;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.engine.protocol.InputPast;
+import dev.tidewater.engine.protocol.TombstoneRetention;
+import java.io.IOException;
+import java.util.Optional;
+
+/** An {@link InputPast} as fields of each range of its stage. Gaps that an operator has accepted are left out, and asked about again. */
+final class ExportedPast {
+    private static final String BEGUN = "begun";
+    private static final String LOAD_START = "load_start";
+    private static final String KEPT = "tombstones_kept_ms";
+    private static final String EXPIRED_BEFORE = "tombstones_expired_before";
+
+    private ExportedPast() {}
+
+    static void write(InputPast past, JsonGenerator out) throws IOException {
+        if (past.hasBegun().isPresent()) {
+            out.writeBooleanField(BEGUN, past.hasBegun().get());
+        }
+        if (past.loadStartMillis().isPresent()) {
+            out.writeNumberField(LOAD_START, past.loadStartMillis().get());
+        }
+        if (past.retention().isPresent()) {
+            out.writeNumberField(KEPT, past.retention().get().keptMillis());
+            out.writeNumberField(EXPIRED_BEFORE, past.retention().get().expiredBeforeMillis());
+        }
+    }
+
+    static InputPast read(ExportLine line) {
+        return new InputPast(
+                line.optionalFlag(BEGUN),
+                numberIn(line, LOAD_START),
+                numberIn(line, KEPT).map(kept -> new TombstoneRetention(kept, line.number(EXPIRED_BEFORE))),
+                Optional.empty());
+    }
+
+    private static Optional<Long> numberIn(ExportLine line, String name) {
+        return line.optionalNumber(name).stream().boxed().findAny();
+    }
+}

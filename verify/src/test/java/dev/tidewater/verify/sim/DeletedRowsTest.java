@@ -1,0 +1,164 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Pipeline;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** A new job's topic holds rows together with the tombstones that delete them. */
+class DeletedRowsTest {
+    @Nested
+    class AFunctionThatTakesTombstones extends HeldLoad {
+        AFunctionThatTakesTombstones() {
+            super(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)
+                    .takingTombstones()
+                    .acceptingCompaction()
+                    .writing(COUNTS)
+                    .process((key, row, context) -> context.emit(COUNTS, key, row == null ? 0 : Long.parseLong(row))));
+        }
+
+        @Test
+        void isGivenEveryRecord() {
+            writeOldRows();
+            startOneWorker();
+
+            assertHealthyWith(1L, 2L, 3L, 0L, 4L);
+        }
+
+        @Test
+        void isGivenThoseFromBeforeItsTopicGrew() {
+            String key = IntStream.range(0, 100)
+                    .mapToObj(number -> "k" + number)
+                    .filter(each -> scenario.partitionOf(each, 2) == 1)
+                    .findFirst()
+                    .orElseThrow();
+            setRow(key, 1);
+            cluster.kafka().grow(ROWS, 2);
+            setRow(key, null);
+            startOneWorker();
+
+            assertHealthyWith(1L, 0L);
+        }
+
+        @Test
+        void blocksEvenAfterAFailoverIfAnotherReplicaHasLostTheTombstoneOfARowThatItTook() {
+            writeOldRows();
+            startAndTakeOneRow();
+            only(ROWS).electCleanedReplica(nowMillis() - DAY_MILLIS);
+            failOverAndReadOn();
+
+            assertBlockedAtAGap();
+            order(PASS_THE_GAPS);
+            assertHealthyWith(1L, 3L, 4L);
+        }
+
+        @Test
+        void goesOnIfTheGapsOfAnotherReplicaAreElsewhere() {
+            writeOldRows();
+            startAndTakeOneRow();
+            only(ROWS).electCleanedReplica(0);
+            failOverAndReadOn();
+
+            assertHealthyWith(1L, 3L, 0L, 4L);
+        }
+
+        private void startAndTakeOneRow() {
+            holdTheLoadAfterOneRow();
+            startOneWorker();
+            assertThat(counts()).containsExactly(1L);
+        }
+
+        private void writeOldRows() {
+            long millis = nowMillis() - 10 * DAY_MILLIS;
+            write(ROWS, "ann", 1, millis);
+            write(ROWS, "bob", 2, millis);
+            write(ROWS, "bob", 3, millis);
+            write(ROWS, "ann", null, millis);
+            write(ROWS, "cyd", 4, millis);
+        }
+    }
+
+    @Nested
+    class AJoinAsOfEventTime extends StagedRows {
+        AJoinAsOfEventTime() {
+            super(joiningAsOf());
+        }
+
+        @Test
+        void thatAcceptsCompactionGivesAnEventARowThatWasDeletedLater() {
+            write(ROWS, "ann", 1, nowMillis() - 4_000);
+            write(INPUT, "ann", 0, nowMillis() - 3_000);
+            write(ROWS, "ann", null, nowMillis() - 2_000);
+            write(INPUT, "ann", 0, nowMillis() - 1_000);
+            startOneWorker();
+            pass(30);
+
+            assertHealthyWith(1L, 0L);
+        }
+    }
+
+    @Nested
+    class APlainJoin extends StagedRows {
+        APlainJoin() {
+            super(JoinWaitsTest.joining());
+        }
+
+        @Test
+        void givesAnEventARowThatIsDeletedBeforeTheFirstReadHoweverLateThatComes() {
+            cluster.kafka().setTombstoneRetentionMillis(60_000);
+            setRow("bob", 2);
+            cluster.controllers().forEach(cluster::boot);
+            pass(15);
+            setRow("cyd", 8);
+            setRow("cyd", 9);
+            only(ROWS).compactByKey();
+            setRow("ann", 1);
+            lookUp("ann");
+            lookUp("bob");
+            setRow("ann", null);
+            setRow("bob", null);
+            lookUp("ann");
+            pass(120);
+            startOneWorker();
+
+            assertThat(problems()).isEmpty();
+            assertThat(counts()).containsExactlyInAnyOrder(1L, 2L, 0L);
+        }
+    }
+
+    /** Lets the scan for tombstones through, and then gives the range nothing but the first record. */
+    abstract static class HeldLoad extends StagedRows {
+        /** One that begins the scan, and the scan's own two. */
+        private static final int READS_BEFORE_THE_LOAD = 3;
+
+        private boolean isHeld = true;
+        private int reads;
+
+        HeldLoad(Job job) {
+            super(job);
+        }
+
+        void holdTheLoadAfterOneRow() {
+            cluster.tap((_, ports) -> CompactedTableTest.readingOnlyTheFirst(
+                    ports, ROWS, () -> isHeld && ++reads > READS_BEFORE_THE_LOAD));
+        }
+
+        void failOverAndReadOn() {
+            isHeld = false;
+            restart(cluster.workers());
+            pass(30);
+        }
+    }
+
+    private static Job joiningAsOf() {
+        Pipeline pipeline = new Pipeline();
+        CompactedTableTest.joinAsOf(
+                pipeline.from(CompactedTableTest.topic(StagedCounts.INPUT)).byKey(),
+                pipeline.table(CompactedTableTest.topic(StagedRows.ROWS).acceptingCompaction()));
+        return pipeline.job();
+    }
+}
