@@ -41,7 +41,7 @@ public final class Specimens {
             case Class<?> plain when plain.isInterface() -> of(pick(plain.getPermittedSubclasses()));
             case Class<?> plain when plain == String.class -> "host:1";
             case Class<?> plain when plain == byte[].class -> new byte[] {1, 2, 3};
-            case Class<?> plain when plain == boolean.class -> random.nextBoolean();
+            case Class<?> plain when plain == boolean.class || plain == Boolean.class -> random.nextBoolean();
             case Class<?> plain when plain == int.class || plain == Integer.class -> random.nextInt(100);
             default -> random.nextLong(100);
         };

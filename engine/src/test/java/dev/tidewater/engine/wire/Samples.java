@@ -60,7 +60,7 @@ final class Samples {
                 recordOf(Numbering.casesOf(plain).findFirst().orElseThrow(), false);
             case Class<?> plain when plain == String.class -> "s" + next;
             case Class<?> plain when plain == byte[].class -> new byte[] {(byte) next, 0};
-            case Class<?> plain when plain == boolean.class -> next % 2 == 0;
+            case Class<?> plain when plain == boolean.class || plain == Boolean.class -> next % 2 == 0;
             case Class<?> plain when plain == int.class || plain == Integer.class -> next;
             default -> (long) next;
         };

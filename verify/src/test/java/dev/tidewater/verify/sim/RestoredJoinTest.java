@@ -39,7 +39,8 @@ class RestoredJoinTest extends StagedRows {
     void soItDoesIfTheUnreadChangesOfTheTableHaveBeenCopied() throws IOException {
         SavepointId saved = joinOneAndSave();
         cluster.kafka().recreate(ROWS, 2);
-        new FinishedCopies(cluster.store()).add(saved, cluster.kafka().idOf(ROWS), nowMillis());
+        new FinishedCopies(cluster.store().connect("operator"))
+                .add(saved, cluster.kafka().idOf(ROWS), nowMillis());
         sendBacklog();
         restore(saved, true);
 
