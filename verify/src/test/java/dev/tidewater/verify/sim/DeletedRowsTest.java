@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -31,11 +30,7 @@ class DeletedRowsTest {
 
         @Test
         void isGivenThoseFromBeforeItsTopicGrew() {
-            String key = IntStream.range(0, 100)
-                    .mapToObj(number -> "k" + number)
-                    .filter(each -> scenario.partitionOf(each, 2) == 1)
-                    .findFirst()
-                    .orElseThrow();
+            String key = keyIn(1, 2);
             setRow(key, 1);
             cluster.kafka().grow(ROWS, 2);
             setRow(key, null);

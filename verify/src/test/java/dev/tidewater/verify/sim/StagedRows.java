@@ -9,6 +9,7 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Trace;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A staged job that also reads a topic of rows, whose values are numbers. */
@@ -40,6 +41,14 @@ abstract class StagedRows extends StagedCounts {
         partitions
                 .get(scenario.partitionOf(key, partitions.size()))
                 .produce(List.of(new Entry(Codecs.STRING.encode(key), bytes, List.of())), millis, 0);
+    }
+
+    String keyIn(int partition, int partitions) {
+        return IntStream.range(0, 100)
+                .mapToObj(number -> "k" + number)
+                .filter(key -> scenario.partitionOf(key, partitions) == partition)
+                .findFirst()
+                .orElseThrow();
     }
 
     long nowMillis() {

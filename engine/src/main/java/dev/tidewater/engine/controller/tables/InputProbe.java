@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 public final class InputProbe {
     private final LeaderContext context;
     private final TableLoads tables;
+    private final Consumer<String> onWaiting;
     private final Consumer<String> onRefused;
 
     /**
@@ -32,6 +33,7 @@ public final class InputProbe {
             Consumer<String> onRefused) {
         this.context = context;
         this.tables = new TableLoads(context, acceptedTopics, onWaiting, onRefused);
+        this.onWaiting = onWaiting;
         this.onRefused = onRefused;
     }
 
@@ -69,7 +71,7 @@ public final class InputProbe {
             List<Log.Extent> extents,
             Consumer<String> onRefused,
             Runnable then) {
-        sample(ports, obstacle, stage, partitions, extents, onRefused, sample -> {
+        sample(ports, obstacle, stage, partitions, extents, () -> {}, onRefused, sample -> {
             if (stage.readsTable() && sample.showsGrowth(stage.partitioner())) {
                 onRefused.accept(
                         "topic " + stage.input()
@@ -84,7 +86,9 @@ public final class InputProbe {
         Stage<?, ?> stage = context.job().stages().get(number);
         List<Partition> partitions =
                 topology.partitionsOf(number).mapToObj(topology::source).toList();
-        sample(context.ports(), context.obstacle(), stage, partitions, extents, onRefused, sample -> {
+        Runnable onLongRead = () -> onWaiting.accept(
+                Client.PREPARES_TABLE + " " + stage.input() + ": it reads the long history of its first partition");
+        sample(context.ports(), context.obstacle(), stage, partitions, extents, onLongRead, onRefused, sample -> {
             if (stage.readsTable()) {
                 tables.prepare(topology, number, extents, sample, then);
             } else {
@@ -99,6 +103,7 @@ public final class InputProbe {
             Stage<?, ?> stage,
             List<Partition> partitions,
             List<Log.Extent> extents,
+            Runnable onLongRead,
             Consumer<String> onRefused,
             Consumer<KeySample> then) {
         Consumer<KeySample> judge = sample -> sample.betterThan(stage.partitioner())
@@ -114,6 +119,7 @@ public final class InputProbe {
                 partitions,
                 extents,
                 stage.readsTable() ? KeySample.Effort.THOROUGH : KeySample.Effort.QUICK,
+                onLongRead,
                 judge);
     }
 

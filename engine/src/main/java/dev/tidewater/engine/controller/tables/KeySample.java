@@ -29,7 +29,8 @@ record KeySample(int partitions, List<Key> keys) {
 
     private static final int READ_BYTES = 128 << 10;
 
-    /** How much a sample may cost. The limit on records is for a partition that has few keys and a long history. */
+    /** How much a sample may cost. The limit on records is for a partition that has few keys and a long history. A table's first
+     * partition has none, since it has been through every growth. */
     enum Effort {
         /** For a table, which would be loaded wrongly if a growth were missed. */
         THOROUGH(Integer.MAX_VALUE, 100_000, Integer.MAX_VALUE),
@@ -83,15 +84,19 @@ record KeySample(int partitions, List<Key> keys) {
         return explained > 4 * unexplained;
     }
 
-    /** @param extents one for each of the partitions */
+    /**
+     * @param extents one for each of the partitions
+     * @param onLongRead is run for each read beyond the usual limit
+     */
     static void take(
             Ports ports,
             Obstacle obstacle,
             List<Partition> partitions,
             List<Log.Extent> extents,
             Effort effort,
+            Runnable onLongRead,
             Consumer<KeySample> then) {
-        new Sampling(ports, obstacle, partitions, extents, effort, then).begin(0);
+        new Sampling(ports, obstacle, partitions, extents, effort, onLongRead, then).begin(0);
     }
 
     private static final class Sampling {
@@ -100,11 +105,12 @@ record KeySample(int partitions, List<Key> keys) {
         private final List<Partition> partitions;
         private final List<Log.Extent> extents;
         private final Effort effort;
+        private final Runnable onLongRead;
         private final Consumer<KeySample> then;
         private final Backoff backoff;
         private final List<Key> keys = new ArrayList<>();
         private final Set<ByteBuffer> seen = new HashSet<>();
-        private int recordsRead;
+        private long recordsRead;
         private int partitionsBegun;
         private int retries;
 
@@ -114,12 +120,14 @@ record KeySample(int partitions, List<Key> keys) {
                 List<Partition> partitions,
                 List<Log.Extent> extents,
                 Effort effort,
+                Runnable onLongRead,
                 Consumer<KeySample> then) {
             this.ports = ports;
             this.obstacle = obstacle;
             this.partitions = partitions;
             this.extents = extents;
             this.effort = effort;
+            this.onLongRead = onLongRead;
             this.then = then;
             this.backoff = new Backoff(ports.loop());
         }
@@ -182,7 +190,15 @@ record KeySample(int partitions, List<Key> keys) {
                 }
             }
             recordsRead += records.count();
-            return seen.size() < KEYS_PER_PARTITION && recordsRead < effort.recordsPerPartition;
+            boolean wantsKeys = seen.size() < KEYS_PER_PARTITION;
+            if (!wantsKeys || recordsRead < effort.recordsPerPartition) {
+                return wantsKeys;
+            }
+            boolean hasNoLimit = effort == Effort.THOROUGH && partitionsBegun == 1;
+            if (hasNoLimit) {
+                onLongRead.run();
+            }
+            return hasNoLimit;
         }
     }
 }

@@ -416,7 +416,7 @@ public final class InputFetcher {
     }
 
     private boolean wantsRead(InputQueue queue, long now) {
-        if (queue.isBlocked() || isTruncated(queue)) {
+        if ((queue.partitionCheck().hasGrown() && !PreloadOffsets.contains(queue.readOffset())) || isTruncated(queue)) {
             return false;
         }
         if (!mayTakeRecords(queue)
@@ -490,7 +490,7 @@ public final class InputFetcher {
                         records,
                         source.equals(layout.source(partition)) ? queues.getOrDefault(partition, List.of()) : List.of(),
                         this::onFailure,
-                        () -> check.admit(records, source.index(), use));
+                        PreloadOffsets.contains(from.offset()) ? use : () -> check.admit(records, source.index(), use));
             } else {
                 use.run();
             }

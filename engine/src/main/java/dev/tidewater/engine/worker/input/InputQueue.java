@@ -376,9 +376,12 @@ public final class InputQueue implements RangeInput {
         return reportedLag(position()) == 0 ? Optional.empty() : Optional.of(heldBack ? Wait.TRANSACTION : Wait.INPUT);
     }
 
-    /** Whether its topic has gained partitions, so that its range may apply no event and fire no timer. */
+    /**
+     * Whether its topic has gained partitions, so that its range may apply no event and fire no timer. It first finishes its preload
+     * file, whose records are older than any growth, and in which none can start.
+     */
     public boolean isBlocked() {
-        return partitionCheck.hasGrown();
+        return partitionCheck.hasGrown() && !PreloadOffsets.contains(position());
     }
 
     public PartitionCheck partitionCheck() {

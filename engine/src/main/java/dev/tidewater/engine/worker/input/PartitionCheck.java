@@ -314,7 +314,7 @@ public final class PartitionCheck {
             return InputProblem.INPUT_GREW.of(
                     input.topic(),
                     "topic " + input.topic() + " gained partitions while the job was loading its older rows."
-                            + " If it has them all, it goes on within minutes. Otherwise start it again, under a new name");
+                            + " It finishes those first, and takes up the growth within minutes of that");
         }
         String text = "topic " + input.topic() + " has " + count + " partitions but had " + input.partitions()
                 + " when the job began, so keys now go elsewhere. The stage is blocked. To keep its state, run"
