@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.InputPast;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tidewater.node.state;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.tidewater.engine.protocol.InputPast;
-import dev.tidewater.engine.protocol.TombstoneRetention;
+import dev.tidewater.engine.storage.checkpoint.InputPast;
+import dev.tidewater.engine.storage.checkpoint.TombstoneRetention;
 import java.io.IOException;
 import java.util.Optional;
 

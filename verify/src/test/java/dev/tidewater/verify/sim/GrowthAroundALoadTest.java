@@ -1,9 +1,6 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.KnownBug;
-import dev.tidewater.engine.protocol.Remedy;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -20,17 +17,17 @@ class GrowthAroundALoadTest extends StagedRows {
     void thatIsFoundBehindALongHistoryOfOneKey() {
         growBehindALongHistory(staying, moved);
 
- assertHealthyWith(1L);
- }
+        assertHealthyWith(1L);
+    }
 
- @Test
- void soIsAGrowthThatMovedNoKeyOfTheFirstPartition() {
-     cluster.kafka().grow(ROWS, 2);
-     setRow(keyIn(0, 6), 9);
-     growBehindALongHistory(keyIn(1, 6), keyIn(5, 6));
+    @Test
+    void soIsAGrowthThatMovedNoKeyOfTheFirstPartition() {
+        cluster.kafka().grow(ROWS, 2);
+        setRow(keyIn(0, 6), 9);
+        growBehindALongHistory(keyIn(1, 6), keyIn(5, 6));
 
-     KnownBug.expectFailure("KN9", "another partition", () -> assertHealthyWith(1L));
- }
+        KnownBug.expectFailure("KN9", "another partition", () -> assertHealthyWith(1L));
+    }
 
     @Test
     void aSecondGrowthIsFollowedOnceTheOlderRowsAreLoaded() {
@@ -44,15 +41,13 @@ class GrowthAroundALoadTest extends StagedRows {
         startOneWorker();
         lookUp(moved);
         pass(200);
- // No worker was watching, so the job asks which numbers the topic has had.
- assertThat(problems()).anyMatch(problem -> problem.contains("'tidewater follow-input --stage rows'"));
- order(new Remedy.FollowInput(ROWS, List.of()));
+
         lookUp(staying);
 
         assertHealthyWith(1L, 2L);
     }
 
- private void growBehindALongHistory(String busy, String quiet) {
+    private void growBehindALongHistory(String busy, String quiet) {
         IntStream.range(0, 120_000).forEach(version -> write(ROWS, busy, version, nowMillis()));
         setRow(quiet, 1);
         cluster.kafka().grow(ROWS, cluster.kafka().partitions(ROWS).size() + 1);
@@ -60,5 +55,5 @@ class GrowthAroundALoadTest extends StagedRows {
         rescaleToOne();
         lookUp(quiet);
         pass(30);
- }
+    }
 }

@@ -1,11 +1,9 @@
 package dev.tidewater.engine.controller.planning;
 
-import dev.tidewater.engine.controller.log.EpochState;
-import dev.tidewater.engine.keyspace.Epoch;
-import java.util.HashMap;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.autoscale.Room;
 import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.DiskRoom;
@@ -18,6 +16,7 @@ import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.placement.Planner;
 import dev.tidewater.engine.controller.placement.Relief;
 import dev.tidewater.engine.controller.placement.StageBalancer;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
@@ -29,6 +28,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

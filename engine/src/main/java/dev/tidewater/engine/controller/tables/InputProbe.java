@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.client.Client;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;

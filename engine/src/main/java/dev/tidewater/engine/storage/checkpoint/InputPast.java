@@ -1,4 +1,4 @@
-package dev.tidewater.engine.protocol;
+package dev.tidewater.engine.storage.checkpoint;
 
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /**
  * What is recorded about one side of a join, or a table, because Kafka cannot tell it later. It is kept in the control log, in
- * savepoints and in exports. A part that is empty was never recorded, as by commit d85756c7, or without {@link Feature#TABLE_RECORDS}.
+ * savepoints and in exports. A part that is empty was never recorded, as by commit d85756c7, or below feature level 2.
  *
  * @param hasBegun for a stream that starts after tables, whether their first load has ended
  * @param loadStartMillis for a stage that such a stream waits for, when that load began. Earlier events are a backfill

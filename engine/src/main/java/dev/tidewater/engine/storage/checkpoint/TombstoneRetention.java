@@ -1,4 +1,4 @@
-package dev.tidewater.engine.protocol;
+package dev.tidewater.engine.storage.checkpoint;
 
 import dev.tidewater.engine.wire.Field;
 
