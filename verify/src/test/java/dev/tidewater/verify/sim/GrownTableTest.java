@@ -201,7 +201,7 @@ class GrownTableTest {
             grow(7);
             startOneWorker();
 
-            assertThat(problems()).anyMatch(problem -> problem.contains("start it again"));
+            assertThat(problems()).anyMatch(problem -> problem.contains("It finishes those first"));
             assertThat(order(new Remedy.FollowInput(ROWS, List.of())).text()).contains("cannot follow");
         }
 
