@@ -88,6 +88,9 @@ public enum Feature {
     LEFTOVER_FILES(1),
     /** An upgrade adds and drops stages. The table of partition ids then has gaps, and terms of two graphs are open at once. */
     GRAPH_CHANGES(1),
+
+    /** The control log says which workers an operator has drained, so that no rescale calls them back. */
+    RECORDED_DRAINS(2),
     /**
      * A load takes rows that are deleted later, and its checkpoints say where their tombstones lie. The control log and savepoints have each
      * input's {@link InputPast}. An older build would skip both, and pass the loss of a tombstone.

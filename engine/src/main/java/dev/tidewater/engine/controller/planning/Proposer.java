@@ -283,7 +283,7 @@ final class Proposer {
         int wanted = workers.size() < active.size()
                 ? Math.max(workers.size(), candidates.wanted() - 1)
                 : candidates.wanted();
-        return balance("drain " + id, wanted, workers);
+        return balance("drain " + id, wanted, workers).draining(drained);
     }
 
     private Proposal split(Optional<String> name) {
