@@ -1,11 +1,17 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FinishedCopies;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +94,49 @@ class RestoredJoinTest extends StagedRows {
         order(PASS_THE_GAPS);
 
         assertHealthyWith(1L, 1L);
+    }
+
+    @Test
+    void aPartitionThatTheTableHasGainedSinceIsNoFirstLoad() {
+        String key = keyIn(1, 2);
+        setRow(key, 7);
+        SavepointId saved = joinOneAndSave();
+        cluster.kafka().grow(ROWS, 2);
+        setRow(key, 2);
+        lookUp(key);
+        setRow(key, null);
+        restore(saved, false);
+
+        assertHealthyWith(1L, 2L);
+    }
+
+    @Test
+    void anImportThatStartsAtTheEarliestRecordsLoadsAGrownTableWhole() throws IOException {
+        String key = keyIn(1, 2);
+        setRow(key, 1);
+        cluster.kafka().grow(ROWS, 2);
+        restore(importNothing(), false);
+        lookUp(key);
+
+        assertHealthyWith(1L);
+    }
+
+    private SavepointId importNothing() throws IOException {
+        List<Savepoint.Input> inputs = cluster.job().stages().stream()
+                .map(stage -> new Savepoint.Input(
+                        stage.name(),
+                        stage.input(),
+                        stage.isInternal(),
+                        stage.input().equals(ROWS) ? 2 : 1))
+                .toList();
+        List<Checkpoint> parts = IntStream.range(
+                        0, inputs.stream().mapToInt(Savepoint.Input::partitions).sum())
+                .mapToObj(partition -> Checkpoint.empty(new Epoch(0), Range.whole(partition), 0))
+                .toList();
+        SavepointId id = new SavepointId("imported");
+        new Catalog(cluster.store().connect("operator"))
+                .publish(new Savepoint(id, "", "", 0, inputs, List.of(JobSchema.of(cluster.job(), List.of())), parts));
+        return id;
     }
 
     private SavepointId joinOneAndSave() {

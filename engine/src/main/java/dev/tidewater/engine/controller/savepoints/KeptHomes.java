@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +46,25 @@ public record KeptHomes(Job job, JobTopology layout, List<Log.Extent> extents, b
             kept = kept.keeping(savepoint, stage);
         }
         return kept;
+    }
+
+    /** Whether an import has a stage read all that its topic holds, and knows nothing of it. Ask before any homes are kept. */
+    boolean isUnreadBy(Savepoint savepoint, int stage) {
+        int partitions = layout.inputs().get(stage).partitions();
+        Savepoint.Input saved = savepoint.inputs().get(stage);
+        return savepoint.mayBeImport()
+                && saved.recordedPast().isEmpty()
+                && saved.partitions() == partitions
+                && IntStream.range(0, partitions)
+                        .allMatch(partition -> savepoint.partsOf(stage, partition).stream()
+                                .allMatch(part -> isAt(
+                                        extents.get(layout.partitionOf(stage, partition))
+                                                .start(),
+                                        part.source())));
+    }
+
+    private static boolean isAt(long start, SourcePosition position) {
+        return position.equals(SourcePosition.at(start, position.watermark(), List.of()));
     }
 
     /** Empty if that stage cannot keep its homes. */

@@ -85,9 +85,9 @@ final class LoadedTables {
 
     /** For a savepoint with no record. An import may start anywhere, so it must also be past the start of the tables. */
     private boolean offsetsShowItBegun(int stream, List<Integer> tables) {
-        boolean isImport =
-                savepoint.publisher().map(Savepoint.Publisher::isOfImport).orElse(true);
-        return isPastItsStart(stream) && (!isImport || tables.stream().allMatch(this::isPastItsStart));
+
+        return isPastItsStart(stream)
+                && (!savepoint.mayBeImport() || tables.stream().allMatch(this::isPastItsStart));
     }
 
     private boolean isPastItsStart(int stage) {

@@ -108,6 +108,7 @@ public final class Restoration {
                                                     starts,
                                                     savepoint,
                                                     present.keepingThoseOf(savepoint),
+                                                    stage -> present.isUnreadBy(savepoint, stage),
                                                     probe,
                                                     crew,
                                                     refuse,
@@ -122,6 +123,7 @@ public final class Restoration {
             InputStarts starts,
             Savepoint savepoint,
             KeptHomes homes,
+            IntPredicate isUnread,
             InputProbe probe,
             SharedRewrite.Crew crew,
             Consumer<String> refuse,
@@ -137,13 +139,16 @@ public final class Restoration {
                     then.run();
                 });
         Consumer<Starts.Found> begin = found -> probe.prepare(
-                found.applyTo(layout),
+                found.applyTo(
+                        layout,
+                        isUnread.and(stage -> context.job().stages().get(stage).takesTombstones())),
                 extents,
-                stage -> !found.modes().get(stage).goesOn(),
+                stage -> found.startsAfresh(stage, isUnread),
                 prepared -> finish.accept(found, prepared));
         BiConsumer<Integer, String> onUnread = (stage, why) -> homes.keepingToo(savepoint, stage)
                 .ifPresentOrElse(
-                        more -> place(context, site, origin, starts, savepoint, more, probe, crew, refuse, then),
+                        more -> place(
+                                context, site, origin, starts, savepoint, more, isUnread, probe, crew, refuse, then),
                         () -> refuse.accept(why));
         MirrorOffsets.findAll(
                 context,

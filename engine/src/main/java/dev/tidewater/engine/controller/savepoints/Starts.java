@@ -44,11 +44,18 @@ final class Starts {
             return modes.get(stage).goesOn() || copies.contains(stage);
         }
 
+        /** @param isUnread the stages whose saved offsets are the starts of topics that nobody has read */
+        boolean startsAfresh(int stage, IntPredicate isUnread) {
+            return modes.get(stage) == StageStart.Mode.RESUME
+                    ? isUnread.test(stage)
+                    : !modes.get(stage).goesOn();
+        }
+
         /** A stage that resumes has no backlog from before its time: all that it has yet to read was the saved job's to count. */
-        JobTopology applyTo(JobTopology layout) {
+        JobTopology applyTo(JobTopology layout, IntPredicate isUnreadTable) {
             JobTopology result = layout;
             for (int stage = 0; stage < modes.size(); stage++) {
-                if (goesOn(stage)) {
+                if (copies.contains(stage) || !startsAfresh(stage, isUnreadTable)) {
                     result = result.with(
                             stage, layout.inputs().get(stage).state().withBacklogEnds(List.of()));
                 }

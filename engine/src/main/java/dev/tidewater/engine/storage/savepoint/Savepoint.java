@@ -159,6 +159,11 @@ public record Savepoint(
     /** One partition of a stage's input. */
     public record Place(Input input, int partition) {}
 
+    /** One of a build that kept no publisher cannot be told from an import. */
+    public boolean mayBeImport() {
+        return publisher.map(Publisher::isOfImport).orElse(true);
+    }
+
     /** Empty if they are not known. */
     public List<OutputSize> outputSizes() {
         return publisher.map(Publisher::sizes).orElse(List.of());
