@@ -15,7 +15,7 @@ Found in an outside test of d85756c7. Fifty orders were sent after a savepoint, 
 A savepoint from below level 2 has no record. If its offsets are all at or before the topic's start, a stream that had been read and has expired looks like one that was created on a trimmed topic and never read.
 The two need opposite answers, so that case is judged as before.
 
-**Cost.** Three cases of `RestoredJoinTest` fail without the fix, one has a copied table, and two hold the loads that must still happen. `ImportTest` has the round trip of an export.
+**Cost.** Four cases of `RestoredJoinTest` fail without the fix, and two hold the loads that must still happen. `ImportTest` has the round trip of an export.
 
 ## Test
 About 30 bytes for each stage of a join, whatever the number of workers. One more listing of the store for each stage that starts on another topic.

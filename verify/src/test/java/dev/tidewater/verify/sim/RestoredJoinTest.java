@@ -115,6 +115,8 @@ class RestoredJoinTest extends StagedRows {
         String key = keyIn(1, 2);
         setRow(key, 1);
         cluster.kafka().grow(ROWS, 2);
+        cluster.ensureWorkers(1);
+        operator.watch();
         restore(importNothing(), false);
         lookUp(key);
 
