@@ -93,7 +93,13 @@ public enum Feature {
     RECORDED_DRAINS(2),
 
     /** An earlier owner tells later ones itself when its pending outputs are published. */
-    DIRECT_WORD_TO_HEIRS(2);
+    DIRECT_WORD_TO_HEIRS(2),
+
+    /**
+     * A load takes rows that are deleted later, and its checkpoints say where their tombstones lie. The control log and savepoints have each
+     * input's {@link InputPast}. An older build would skip both, and pass the loss of a tombstone.
+     */
+    TABLE_RECORDS(2);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

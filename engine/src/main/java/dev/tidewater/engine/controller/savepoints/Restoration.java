@@ -62,7 +62,8 @@ public final class Restoration {
                             layout.inputs().get(i).partitions(),
                             Optional.of(layout.inputs().get(i).state().topicId()),
                             layout.inputs().get(i).state().verdicts(),
-                            KeptHomes.growthsIn(parts, layout, i));
+                            KeptHomes.growthsIn(parts, layout, i),
+                            LoadedTables.pastToSave(job, layout, i).ifAny());
                 })
                 .toList();
     }
@@ -107,6 +108,7 @@ public final class Restoration {
                                                     starts,
                                                     savepoint,
                                                     present.keepingThoseOf(savepoint),
+                                                    stage -> present.isUnreadBy(savepoint, stage),
                                                     probe,
                                                     crew,
                                                     refuse,
@@ -121,6 +123,7 @@ public final class Restoration {
             InputStarts starts,
             Savepoint savepoint,
             KeptHomes homes,
+            IntPredicate isUnread,
             InputProbe probe,
             SharedRewrite.Crew crew,
             Consumer<String> refuse,
@@ -129,20 +132,23 @@ public final class Restoration {
         List<Log.Extent> extents = homes.extents();
         BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) ->
                 GrownOutputs.noteIn(prepared, savepoint, context.ports().log(), restored -> {
-                    JobTopology loaded = LoadedTables.noteIn(restored, savepoint, found.modes(), extents);
+                    JobTopology loaded = LoadedTables.noteIn(restored, savepoint, found, extents);
                     decide(context, origin, savepoint, withVerdicts(loaded, savepoint, found.modes()), found.parts());
                     found.skips().forEach(skip -> context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
                     keepTimeless(context, savepoint, layout, found.modes());
                     then.run();
                 });
         Consumer<Starts.Found> begin = found -> probe.prepare(
-                found.applyTo(layout),
+                found.applyTo(
+                        layout,
+                        isUnread.and(stage -> context.job().stages().get(stage).takesTombstones())),
                 extents,
-                stage -> !found.modes().get(stage).goesOn(),
+                stage -> found.startsAfresh(stage, isUnread),
                 prepared -> finish.accept(found, prepared));
         BiConsumer<Integer, String> onUnread = (stage, why) -> homes.keepingToo(savepoint, stage)
                 .ifPresentOrElse(
-                        more -> place(context, site, origin, starts, savepoint, more, probe, crew, refuse, then),
+                        more -> place(
+                                context, site, origin, starts, savepoint, more, isUnread, probe, crew, refuse, then),
                         () -> refuse.accept(why));
         MirrorOffsets.findAll(
                 context,
