@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol.problem;
 
 /** Problems with the topics that a job reads. */
 public enum InputProblem implements ProblemCode {
+    BROADCAST_ROW_LINGERS,
     BROADCAST_UNAVAILABLE,
     INPUT_DAMAGED,
     INPUT_GAP,
