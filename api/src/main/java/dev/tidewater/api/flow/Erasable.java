@@ -14,9 +14,11 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.ForwardingContext;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredExpiry;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +28,9 @@ import java.util.stream.Stream;
 /**
  * Stands around an operator, and deletes all its state and timers for a key. The records are on the left, and the orders to erase on the
  * right. It is behind a {@link TimeOrder}, so an erasure comes between the same two records however far behind either side is.
+ *
+ * <p>A late record's place is just after the watermark that it met at its source, as its {@link SourceMark} tells. This stage's own watermark
+ * is no guide, since it is lower in a backlog. The record is dropped if an erasure lies between its time and that place.
  */
 final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>> {
     /**
@@ -56,7 +61,7 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
         this.outputs = outputs;
         this.latenessMillis = latenessMillis;
         this.notedTimers = new MapSpec<>(name.state("timers"), NotedTimers.CODEC, Codecs.BOOLEAN);
-        this.erasedAt = new ValueSpec<>(name.state("erased-at"), Codecs.LONG);
+        this.erasedAt = new ValueSpec<>(name.state(SourceMark.ERASED_AT), Codecs.LONG);
         this.forgetTag = name.tag("forget");
     }
 
@@ -109,22 +114,44 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     @Override
     public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
         long millis = context.timestampMillis();
-        if (latenessMillis == 0 || !context.timers().isLate(millis)) {
+        Optional<SourceMark> mark = SourceMark.of(context);
+        mark.ifPresent(own -> order.marked().keepAheadOf(own, context));
+        Optional<SourceMark> awaited =
+                mark.filter(own -> own.isLate() && !context.timers().isLate(own.metMillis()));
+        if (awaited.isPresent()) {
+            order.marked().hold(either, awaited.get(), awaited.get().metMillis(), context);
+        } else if (latenessMillis == 0 || !context.timers().isLate(millis)) {
             order.hold(either, context);
-        } else if (millis > context.state(erasedAt).orElse(Long.MIN_VALUE)) {
+        } else {
             accept(key, either, context);
         }
     }
 
     @Override
+    public boolean fireTimerOf(K key, long millis, Context context) {
+        Iterator<Map.Entry<Timer, Boolean>> noted =
+                context.state(notedTimers).scan(Timer.inEventTime(millis), null).iterator();
+        Timer next = noted.hasNext() ? noted.next().getKey() : null;
+        if (next == null || next.domain() != Timer.Domain.EVENT_TIME || next.atMillis() != millis) {
+            return false;
+        }
+        context.timers().cancel(next);
+        onTimer(key, next, context);
+        return true;
+    }
+
+    /** Takes a late record. The others come by {@link #acceptSome}. */
+    @Override
     public void accept(K key, Either<V, Boolean> either, Context context) {
-        operator.accept(key, ((Either.Left<V, Boolean>) either).value(), new Watched(context));
+        if (context.timestampMillis() > context.state(erasedAt).orElse(Long.MIN_VALUE)) {
+            passOn(key, either, context);
+        }
     }
 
     @Override
     public boolean acceptSome(K key, Either<V, Boolean> either, TimeOrder.Budget budget, Context context) {
         if (either instanceof Either.Left<V, Boolean>) {
-            accept(key, either, context);
+            passOn(key, either, context);
             return true;
         }
         for (Map.Entry<Timer, Boolean> noted : context.state(notedTimers).scan()) {
@@ -145,6 +172,10 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
         } else if (context.state(erasedAt).orElse(Long.MIN_VALUE) + latenessMillis <= timer.atMillis()) {
             context.state(erasedAt).clear();
         }
+    }
+
+    private void passOn(K key, Either<V, Boolean> either, Context context) {
+        operator.accept(key, ((Either.Left<V, Boolean>) either).value(), new Watched(context));
     }
 
     private void erase(K key, Context context) {

@@ -10,6 +10,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -149,6 +150,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
                 && context.timers().isLate(context.timestampMillis())) {
             Optional<T> present = context.state(row).orElse(Optional.empty());
             next.accept(key, joiner.apply(record.value(), earlier.find(present, context)), context);
+            return;
+        }
+        Optional<SourceMark> mark = SourceMark.of(context);
+        if (mark.isPresent() && either instanceof Either.Left<V, Optional<T>>) {
+            order.marked().hold(either, mark.get(), context.timestampMillis(), context);
             return;
         }
         long millis = effectiveMillis(either, context);

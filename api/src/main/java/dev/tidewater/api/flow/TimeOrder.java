@@ -39,6 +39,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             order.hold(value, context);
         }
 
+        /** Fires one of the timers that it has for an instant, if any is left. A marked record comes after them all. */
+        default boolean fireTimerOf(K key, long millis, Context context) {
+            return false;
+        }
+
         /** Returns false if the budget ran out. The next call then gives it the same record, to go on with. */
         default boolean acceptSome(K key, V value, Budget budget, Context context) {
             accept(key, value, context);
@@ -85,6 +90,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     private final MapSpec<Long, Long> counts;
     private final MapSpec<Position, V> waiting;
     private final MapSpec<byte[], V> sorted;
+    private final MarkedRecords<V> marked;
     private final String tag;
     private final Operator<K, V> operator;
     private final Set<Needs> needs = new HashSet<>();
@@ -93,6 +99,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         this.counts = new MapSpec<>(name.state("waiting-counts"), Codecs.LONG, Codecs.LONG);
         this.waiting = new MapSpec<>(name.state("waiting"), Position.CODEC, codec);
         this.sorted = new MapSpec<>(name.state("waiting-sorted"), Codecs.BYTES, codec);
+        this.marked = new MarkedRecords<>(name, counts, sorted);
         this.tag = name.tag("w");
         this.operator = operator;
         needs.add(Needs.EVENT_TIME);
@@ -157,6 +164,10 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         return position;
     }
 
+    MarkedRecords<V> marked() {
+        return marked;
+    }
+
     void drop(Position position, Context context) {
         context.state(waiting).remove(position);
     }
@@ -171,8 +182,13 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             // timer.
             context.timers().set(timer);
             release(key, timer.atMillis(), context);
-        } else {
+        } else if (!marked.owns(timer)) {
             operator.onTimer(key, timer, context);
+        } else if (operator instanceof Arranging<K, V> arranging
+                && arranging.fireTimerOf(key, timer.atMillis(), context)) {
+            context.timers().set(timer);
+        } else {
+            marked.take(timer, context).ifPresent(value -> operator.accept(key, value, context));
         }
     }
 

@@ -7,6 +7,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SourceMark;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -150,10 +151,14 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         A value = copyOf(cell.value());
         context.state(byNumber)
                 .put(window, new Cell<>(cell.value(), null, true, kind != WindowUpdate.Kind.EARLY, revision));
+        // A later erasure would put revisions in the order of their records' marks.
+        Optional<SourceMark> mark = SourceMark.of(context);
+        SourceMark.set(context, Optional.empty());
         next.accept(
                 key,
                 new WindowUpdate<>(key, tiling.startOf(window), tiling.endOf(window), kind, revision, value, previous),
                 context);
+        SourceMark.set(context, mark);
     }
 
     private void await(char purpose, long window, Context context) {

@@ -22,7 +22,7 @@ import java.util.Optional;
  * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is
  * forwarded here and nowhere else. A job has no need of this class.
  */
-public abstract class ForwardingContext implements Context {
+public abstract class ForwardingContext implements Context, SourceMark.Carrier {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -80,6 +80,16 @@ public abstract class ForwardingContext implements Context {
     @Override
     public void set(Gauge gauge, double value) {
         plain.set(gauge, value);
+    }
+
+    @Override
+    public Optional<SourceMark> sourceMark() {
+        return SourceMark.of(plain);
+    }
+
+    @Override
+    public void setSourceMark(Optional<SourceMark> mark) {
+        SourceMark.set(plain, mark);
     }
 
     @Override

@@ -158,6 +158,7 @@ final class Leader implements RpcEndpoint.Handler {
         this.replies = new DurableReplies(context, overview);
 
         // A problem that explains others is listed before them.
+        parts.reporting(levels::problems);
         parts.reporting(savepoints::problems);
         parts.onTick(drainer::tick).reporting(drainer::problems);
         parts.reporting(planning::problems);

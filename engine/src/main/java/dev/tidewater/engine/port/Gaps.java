@@ -8,6 +8,11 @@ import java.util.function.Predicate;
 
 /** Keeps a reader from stepping over offsets that have lost their records, or that hold a stranger's. */
 public final class Gaps {
+    /** Follows the advice to accept compaction, and says what that would give up. */
+    public static final String WHO_NEEDS_EVERY_RECORD =
+            "A table does not say that by itself if it feeds joinAsOf or changes(), which would lack a row's older versions,"
+                    + " or erasedBy, which would miss the erasure of a key whose tombstone has been removed";
+
     private Gaps() {}
 
     /**
@@ -43,8 +48,8 @@ public final class Gaps {
                 flaw -> Result.failed(
                         Result.Fault.COMPACTED,
                         ("compaction has removed offsets %d to %d of %s before they were read; set cleanup.policy=delete on"
-                                        + " that topic, or have the stage say acceptingCompaction() if each key's latest record is enough")
-                                .formatted(flaw.from(), flaw.until() - 1, partition)));
+                                        + " that topic, or have the stage say acceptingCompaction() if each key's latest record is enough. %s")
+                                .formatted(flaw.from(), flaw.until() - 1, partition, WHO_NEEDS_EVERY_RECORD)));
     }
 
     /** The same at the first flaw for which there is a failure. */

@@ -13,6 +13,9 @@ public enum Feature {
     /** Records between stages carry how far their senders have read, so that a join takes its inputs in the order of time. */
     ALIGNED_JOINS(1),
 
+    /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
+    SOURCE_MARKS(2),
+
     /** A record between stages may be the partial aggregate of several. An older build would take it for a bad record. */
     PARTIAL_AGGREGATES(1),
     /** A table loads the rows that lie on partitions which their keys had before the topic grew. */

@@ -22,10 +22,11 @@ import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Settings;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a job's function on a record as far as it gets with the record alone, and keeps nothing that it does. Any range comes to
- * the same verdict in this way, whether it owns the key or not.
+ * Runs a job's function on a record as far as it gets with the record and the broadcast tables, and keeps nothing that it does. Any range
+ * comes to the same verdict in this way, whether it owns the key or not, unless a row that decides it changes meanwhile.
  */
 final class DryCall implements Context {
     /** An error, so that a job is unlikely to catch it. */
@@ -39,18 +40,25 @@ final class DryCall implements Context {
 
     private final long timestampMillis;
     private final Supplier<InputRecord> input;
+    private final @Nullable BroadcastRows tables;
     private long emittedBytes;
     private boolean stopped;
 
-    private DryCall(long timestampMillis, Supplier<InputRecord> input) {
+    private DryCall(long timestampMillis, Supplier<InputRecord> input, @Nullable BroadcastRows tables) {
         this.input = input;
+        this.tables = tables;
         this.timestampMillis = timestampMillis;
     }
 
     /** Whether the function sends the record to the dead letters before it turns to any state, timer or service. */
     static <K, V> boolean rejects(
-            Stage<K, V> stage, K key, V value, long timestampMillis, Supplier<InputRecord> input) {
-        DryCall call = new DryCall(timestampMillis, input);
+            Stage<K, V> stage,
+            K key,
+            V value,
+            long timestampMillis,
+            Supplier<InputRecord> input,
+            @Nullable BroadcastRows tables) {
+        DryCall call = new DryCall(timestampMillis, input, tables);
         try {
             stage.function().process(key, value, call);
             return !call.stopped && call.emittedBytes > Settings.MOST_EVENT_BYTES;
@@ -98,7 +106,10 @@ final class DryCall implements Context {
 
     @Override
     public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
-        throw stop();
+        if (tables == null) {
+            throw stop();
+        }
+        return tables.of(table, _ -> stopped = true);
     }
 
     @Override

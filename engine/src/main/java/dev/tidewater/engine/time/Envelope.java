@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
@@ -10,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The values in an internal topic. The first byte says which kind, and so is also their version.
@@ -20,6 +22,8 @@ import java.util.List;
  * 3, timestamp, {@link SourceTime}, the job's value
  * 4, any number of (partition, from, hashes after until, progress)
  * 5, timestamp, a {@link PartialAggregate}
+ * 6, as 1, with a {@link SourceMark} before the value
+ * 7, as 3, with the same
  * </pre>
  *
  * <p>Kinds 3 and 4 are only in topics on the way to a join. Marks of progress are frequent, so they are varints, and each time is
@@ -34,6 +38,8 @@ public final class Envelope {
     private static final byte SOURCED_EVENT = 3;
     private static final byte PROGRESS = 4;
     private static final byte PARTIAL = 5;
+    private static final byte MARKED_EVENT = 6;
+    private static final byte MARKED_SOURCED_EVENT = 7;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private Envelope() {}
@@ -60,6 +66,16 @@ public final class Envelope {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + SourceTime.BYTES + value.length);
         return source.writeTo(out.put(SOURCED_EVENT).putLong(timestampMillis))
                 .put(value)
+                .array();
+    }
+
+    /** @param event as {@link #ofEvent} has made it */
+    public static byte[] withSourceMark(byte[] event, SourceMark mark) {
+        int header = headerBytes(event);
+        ByteBuffer out = ByteBuffer.allocate(event.length + SourceMark.BYTES);
+        return mark.writeTo(out.put(event, 0, header))
+                .put(event, header, event.length - header)
+                .put(0, event[0] == EVENT ? MARKED_EVENT : MARKED_SOURCED_EVENT)
                 .array();
     }
 
@@ -103,11 +119,27 @@ public final class Envelope {
     }
 
     private static int headerBytes(byte[] bytes, int start, int length) {
-        if (length >= HEADER_BYTES && (bytes[start] == EVENT || bytes[start] == PARTIAL)) {
-            return HEADER_BYTES;
+        if (length < HEADER_BYTES) {
+            return 0;
         }
-        int sourced = HEADER_BYTES + SourceTime.BYTES;
-        return length >= sourced && bytes[start] == SOURCED_EVENT ? sourced : 0;
+        int header = switch (bytes[start]) {
+            case EVENT, PARTIAL -> HEADER_BYTES;
+            case SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES;
+            case MARKED_EVENT -> HEADER_BYTES + SourceMark.BYTES;
+            case MARKED_SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES + SourceMark.BYTES;
+            default -> 0;
+        };
+        return length >= header ? header : 0;
+    }
+
+    /** For a record that holds an event. */
+    public static Optional<SourceMark> sourceMarkOf(Records records, int index) {
+        byte kind = kindOf(records, index);
+        if (kind != MARKED_EVENT && kind != MARKED_SOURCED_EVENT) {
+            return Optional.empty();
+        }
+        int start = records.valueStarts()[index] + headerBytes(records, index) - SourceMark.BYTES;
+        return Optional.of(SourceMark.readFrom(ByteBuffer.wrap(records.data(), start, SourceMark.BYTES)));
     }
 
     /** Such a record counts as an event, but the job's codec cannot read it. */
@@ -124,7 +156,7 @@ public final class Envelope {
     }
 
     public static SourceTime sourceOf(Records records, int index) {
-        return headerBytes(records, index) > HEADER_BYTES
+        return headerBytes(records, index) >= HEADER_BYTES + SourceTime.BYTES
                 ? SourceTime.readFrom(
                         ByteBuffer.wrap(records.data(), records.valueStarts()[index] + HEADER_BYTES, SourceTime.BYTES))
                 : SourceTime.UNKNOWN;

@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the event time of one partition's records. It goes by the record alone, so all the partition's ranges agree. */
 public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
@@ -87,7 +88,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
 
     /** As {@link #of}, unless the function rejects the record whatever its key's state is. This costs a call of the function. */
     @SuppressWarnings("NullAway") // As in a real call, only a stage that takes them is given no key or no value.
-    public long ofAccepted(Records records, int index) {
+    public long ofAccepted(Records records, int index, @Nullable BroadcastRows tables) {
         long millis = of(records, index);
         if (millis == WatermarkRule.NONE || isTick(records, index)) {
             return millis;
@@ -103,7 +104,7 @@ public final class RecordTimes<K, V> implements BoundedLateness.Timestamps {
                     : stage.valueCodec().decodeInput(records.data(), records.valueStarts()[index], length);
             Supplier<InputRecord> input =
                     () -> WholeRecords.read(new Partition(stage.input(), partition), records, index);
-            return DryCall.rejects(stage, key, value, millis, input) ? WatermarkRule.NONE : millis;
+            return DryCall.rejects(stage, key, value, millis, input, tables) ? WatermarkRule.NONE : millis;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return WatermarkRule.NONE;

@@ -81,7 +81,9 @@ final class ControllerCommand implements Runnable {
                 replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
                 scaling.toScaling(),
                 savepoints.toSchedule(),
-                new ControllerLevels(FeatureLevels.OF_THIS_BUILD, featureLevel.pin()),
+                new ControllerLevels(
+                        FeatureLevels.OF_THIS_BUILD,
+                        featureLevel.pin(config.loaded().job())),
                 Optional.of(group).filter(_ -> !"none".equals(consumerGroup)));
     }
 }

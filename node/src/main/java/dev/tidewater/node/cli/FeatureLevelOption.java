@@ -1,5 +1,7 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.protocol.JoinLevel;
 import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.Optional;
@@ -18,10 +20,16 @@ final class FeatureLevelOption {
                             + " take it back. Default: the highest that all nodes support.")
     private Optional<Integer> level = Optional.empty();
 
-    Optional<Integer> pin() {
+    Optional<Integer> pin(Job job) {
         if (level.isPresent() && !FeatureLevels.OF_THIS_BUILD.includes(level.get())) {
             throw new ProblemException(
                     "--feature-level " + level.get() + ": this build supports " + FeatureLevels.OF_THIS_BUILD);
+        }
+        int lowest = JoinLevel.lowestFor(job);
+        if (level.isPresent() && level.get() < lowest) {
+            throw new ProblemException(
+                    "--feature-level %d: this job has a join, and %s. Give --feature-level %d, or leave the option out"
+                            .formatted(level.get(), JoinLevel.REASON, lowest));
         }
         return level;
     }

@@ -3,6 +3,7 @@ package dev.tidewater.node.cli;
 import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.protocol.JoinLevel;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -124,7 +125,7 @@ final class UpCommand implements Runnable {
         LoadedJob loaded =
                 Jobs.load(job.toChoice().over(before.map(Blueprint::job).orElse(JobChoice.NONE)), directory);
         Job definition = loaded.job();
-        Blueprint blueprint = blueprint(loaded.choice(), before);
+        Blueprint blueprint = blueprint(loaded.choice(), definition, before);
         Overrides.apply(Settings.DEFAULTS, blueprint.settings());
         before.ifPresent(old -> requireSameData(old, blueprint));
         blueprint.security().check(blueprint.bootstrap().isEmpty());
@@ -186,7 +187,7 @@ final class UpCommand implements Runnable {
         return text.toString();
     }
 
-    private Blueprint blueprint(JobChoice choice, Optional<Blueprint> before) {
+    private Blueprint blueprint(JobChoice choice, Job definition, Optional<Blueprint> before) {
         if (workerHeap != null && !workerHeap.matches("[0-9]+[mMgG]")) {
             throw new ProblemException("--worker-heap " + workerHeap + ": give a size such as 512m or 2g");
         }
@@ -216,7 +217,10 @@ final class UpCommand implements Runnable {
                 given(workerJvmOptions, before.map(Blueprint::workerJvmOptions)).orElse(List.of()),
                 given(controllerOptions, before.map(Blueprint::controllerOptions))
                         .orElse(List.of()),
-                featureLevel.pin().or(() -> before.flatMap(Blueprint::featureLevel)),
+                featureLevel
+                        .pin(definition)
+                        .or(() -> before.flatMap(Blueprint::featureLevel)
+                                .map(level -> Math.max(level, JoinLevel.lowestFor(definition)))),
                 before.map(Blueprint::security).orElse(LocalSecurity.NONE).with(secrets, kafkaConfig));
     }
 

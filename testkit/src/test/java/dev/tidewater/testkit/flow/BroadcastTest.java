@@ -4,6 +4,7 @@ import static dev.tidewater.testkit.flow.Rig.OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -101,6 +102,32 @@ class BroadcastTest {
         rig.send("left", "ann", "", 0).send("names", "no number", "x", 0).send("names", "no number", null, 0);
 
         assertThat(rig.send("left", "ann", "", 0).results()).containsExactly("ann [1=one]", "ann [1=one]");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRecordThatTheTableRejectsMovesNoWatermark(Disruption disruption) {
+        Rig rig = new Rig(
+                disruption,
+                pipeline -> pipeline.from(Rig.topic("left").deadLetters("bad"))
+                        .join(
+                                PRICES,
+                                item -> item,
+                                (_, price) -> price.orElseThrow(() -> new BadRecordException("no price")))
+                        .byKey(Codecs.LONG)
+                        .window(Windows.tumbling(Duration.ofMillis(1_000)))
+                        .aggregate("w", Aggregate.count())
+                        .map(window -> "" + window.value())
+                        .to(OUT));
+
+        rig.harness.atOnce(() -> {
+            prices(rig).send("tea", 1L);
+            rig.send("left", "bob", "unknown", 5_000).send("left", "cy", "unknown", 500_000);
+            IntStream.range(0, 100).forEach(millis -> rig.send("left", "ann", "tea", millis));
+            rig.send("left", "dee", "tea", 2_000);
+        });
+
+        assertThat(rig.results()).containsExactly("ann 100");
     }
 
     @Test

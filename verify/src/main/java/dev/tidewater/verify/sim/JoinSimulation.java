@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.check.FenceChecker;
@@ -18,7 +17,6 @@ import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.jobs.Billing;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.verify.sim.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -45,9 +43,6 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     private final JoinChecker checker = new JoinChecker();
     private final BillingSenders senders;
     private final Patience patience;
-
-    /** An order to raise it is accepted at once, but takes effect only when no range is between owners. */
-    private boolean isRaisedLevelInForce;
 
     JoinSimulation(long seed, Twist twist) {
         super(seed);
@@ -86,7 +81,6 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         Operator operator = new Operator(world, scenario, cluster, nemesis::lastMove);
         FenceChecker fences =
                 new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), nemesis::onMove));
-        fences.listen(event -> isRaisedLevelInForce |= event instanceof ControlEvent.FeatureLevelRaised);
         cluster.kafka().observe(fences);
         cluster.start();
         loadTables(operator, () -> false);
@@ -102,9 +96,6 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         operator.stop();
         nemesis.stop();
         cluster.machines().forEach(machine -> machine.loop().setWallSkewMillis(0));
-        if (!cluster.startedAtLatestLevel()) {
-            awaitAlignment();
-        }
         if (!cluster.startedAtLatestLevel() || world.dice().chance(0.5)) {
             blackOut();
         }
@@ -120,14 +111,6 @@ final class JoinSimulation extends Simulation implements SaveObserver {
             timeline().after(dice.spread(Timeline.MILLIS, scenario.stormNanos()), () -> senders.learn(topic));
             new GrowthAnswers(timeline(), dice, () -> operator, topic, counts).start();
         });
-    }
-
-    /** A job whose level has been raised must get right all that is sent once it has caught up. */
-    private void awaitAlignment() {
-        patience.await(
-                "the feature level to rise", () -> isRaisedLevelInForce ? Optional.empty() : Optional.of("it has not"));
-        timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
-        checker.promiseRows(true);
     }
 
     private void blackOut() {
@@ -151,7 +134,6 @@ final class JoinSimulation extends Simulation implements SaveObserver {
      * @param isStopped whether a savepoint has stopped the job, which leaves the rest of the backfill to the job that starts from it
      */
     private void loadTables(Operator operator, BooleanSupplier isStopped) {
-        checker.promiseRows(cluster.startedAtLatestLevel());
         senders.backfill();
         patience.await("the backfill's bills", () -> {
             operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});

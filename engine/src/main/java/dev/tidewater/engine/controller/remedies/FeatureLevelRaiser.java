@@ -7,8 +7,12 @@ import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.FeatureStatus;
+import dev.tidewater.engine.protocol.JoinLevel;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.wire.FeatureLevels;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -72,6 +76,18 @@ public final class FeatureLevelRaiser {
 
     public FeatureStatus status() {
         return new FeatureStatus(state.requiredLevel(), controllers.all(), waiting());
+    }
+
+    public List<Problem> problems() {
+        int lowest = JoinLevel.lowestFor(context.job());
+        if (state.layout().featureLevel() >= lowest) {
+            return List.of();
+        }
+        String text = "the job processes nothing until its feature level is %d, since %s. Now %s"
+                .formatted(lowest, JoinLevel.REASON, waiting().orElse("the leader's build lacks that level"));
+        return List.of(UpgradeProblem.FEATURE_LEVEL_TOO_LOW
+                .of(context.topics().job(), text)
+                .withRemedy("tidewater raise-feature-level --to " + lowest + " --yes"));
     }
 
     Assessment assess(Remedy.RaiseFeatureLevel remedy) {

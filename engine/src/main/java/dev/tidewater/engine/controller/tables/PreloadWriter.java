@@ -4,6 +4,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -147,8 +148,8 @@ final class PreloadWriter {
                 && (stage.takesTombstones() || stage.needsWholeBacklog())) {
             finish(() -> listener.onRefused(
                     ("compaction has removed records of topic %s, and stage %s needs every version of a row."
-                                    + " Have the stage say acceptingCompaction() if each key's latest record is enough")
-                            .formatted(stage.input(), stage.name())));
+                                    + " Have the stage say acceptingCompaction() if each key's latest record is enough. %s")
+                            .formatted(stage.input(), stage.name(), Gaps.WHO_NEEDS_EVERY_RECORD)));
         } else if (stage.takesTombstones()
                 && !acceptsDoubts
                 && IntStream.range(0, partitions.size()).anyMatch(topic::isCompacted)) {

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 public enum UpgradeProblem implements ProblemCode {
     CODE_OUTDATED,
     CODE_REFUSED,
+    FEATURE_LEVEL_TOO_LOW,
     GRAPH_CHANGE_REFUSED,
     GRAPH_CHANGE_WAITING,
     GRAPH_CHANGING,

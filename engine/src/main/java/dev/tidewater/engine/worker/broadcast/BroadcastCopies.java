@@ -5,10 +5,12 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.time.BroadcastRows;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One term's copies of all the job's broadcast tables. A spare keeps them too, so that a move does not wait for a load. */
@@ -55,7 +57,32 @@ public final class BroadcastCopies {
         return copy.rows(onRefusal);
     }
 
+    /** For one source of a range that begins now. Null unless its stage's dry calls look at a broadcast table. */
+    public @Nullable DryCallGate newDryCallGate(Stage<?, ?> stage, LongSupplier nanos) {
+        BroadcastGate gate = showsDryCalls(stage) ? newGate(stage, nanos.getAsLong()) : null;
+        return gate == null ? null : new DryCallGate(gate, nanos);
+    }
+
+    /** Null if they must stop at a table. */
+    public @Nullable BroadcastRows forDryCalls(Stage<?, ?> stage) {
+        if (!showsDryCalls(stage)) {
+            return null;
+        }
+        return new BroadcastRows() {
+            @Override
+            public <K, V> BroadcastTable.Rows<K, V> of(
+                    BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
+                return rows(table, stage, onRefusal);
+            }
+        };
+    }
+
+    /** Without dead letters, a record that a table rejects waits until the table accepts it, and its time must then count. */
+    private static boolean showsDryCalls(Stage<?, ?> stage) {
+        return stage.eventTime() != null && stage.deadLetterTopic() != null;
+    }
+
     public List<Problem> problems() {
-        return copies.values().stream().flatMap(copy -> copy.problem().stream()).toList();
+        return copies.values().stream().flatMap(TableCopy::problems).toList();
     }
 }

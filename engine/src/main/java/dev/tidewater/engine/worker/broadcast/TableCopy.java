@@ -6,15 +6,16 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +25,22 @@ import org.jspecify.annotations.Nullable;
 final class TableCopy<K, V> {
     static final long MAX_BYTES = 32 << 20;
 
-    private static final int READ_BYTES = 256 << 10;
-    private static final Duration GROWTH_CHECK_INTERVAL = Duration.ofSeconds(5);
+    /** For the rows, with the tombstones and the older rows that may yet decide what a key's row is. */
+    private static final long MAX_HELD_BYTES = 2 * MAX_BYTES;
+
+    private static final String TOO_LARGE =
+            "its rows take over " + (MAX_BYTES >> 20) + " MiB; delete some, or read it with table(...) and join";
+
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
 
     /** Each attempt reads the whole topic, on every worker. */
     private static final Duration RELOAD_PAUSE = Duration.ofSeconds(5);
-
-    /** Far less than any sound topic keeps its tombstones. */
-    private static final long MAX_SILENCE_MILLIS = Duration.ofMinutes(10).toMillis();
 
     private final BroadcastTable<K, V> table;
     private final Ports ports;
     private final Runnable wake;
     private final Backoff describing;
+    private final Refill refill = new Refill();
     private @Nullable Load load;
 
     /** Why the last load was given up, until a later one has come to its end. */
@@ -54,8 +58,7 @@ final class TableCopy<K, V> {
     void start() {
         wantedNanos = ports.loop().nanos();
         describing.<Log.TopicInfo>persist(then -> ports.log().describeTopic(table.topic(), then), topic -> {
-            load = new Load(topic);
-            load.start();
+            new Load(topic, new RowIndex<>(topic.partitions(), MAX_HELD_BYTES), new long[topic.partitions()]).start();
         });
     }
 
@@ -87,18 +90,26 @@ final class TableCopy<K, V> {
         return load.decoded.forCall(onRefusal);
     }
 
-    Optional<Problem> problem() {
-        return objection
+    Stream<Problem> problems() {
+        Optional<Load> current = Optional.ofNullable(load);
+        Optional<Problem> wait = objection
                 .or(describing::problem)
-                .or(() -> load == null ? Optional.empty() : load.failure())
+                .or(() -> current.flatMap(Load::failure))
                 .map(why -> InputProblem.BROADCAST_UNAVAILABLE.of(
-                        table.topic(), "stages that read the broadcast table " + table.topic() + " wait: " + why));
+                        table.topic(), "stages that read the broadcast table " + table.topic() + " wait: " + why))
+                .or(() -> current.flatMap(Load::pendingSchema));
+        return Stream.concat(wait.stream(), current.flatMap(Load::lingeringRow).stream());
     }
 
-    /** One reading of the topic. Answers that come after it has been given up are ignored. */
-    private final class Load {
+    /** One pass over the topic. The last goes on to follow it. Answers that come after it has been given up are ignored. */
+    private final class Load implements TableReader.Owner<K, V> {
         private final Log.TopicInfo topic;
-        private final List<Reader> readers;
+        private final List<TableReader<K, V>> readers;
+        private final RowIndex<K, V> index;
+
+        /** How far earlier passes have come in each partition. */
+        private final long[] passedOffsets;
+
         private final DecodedRows<K, V> decoded;
         private final Backoff confirming = new Backoff(ports.loop());
         private long confirmedNanos = Long.MIN_VALUE;
@@ -110,22 +121,25 @@ final class TableCopy<K, V> {
 
         private long askedNanos;
 
-        Load(Log.TopicInfo topic) {
+        Load(Log.TopicInfo topic, RowIndex<K, V> index, long[] passedOffsets) {
             this.topic = topic;
+            this.index = index;
+            this.passedOffsets = passedOffsets;
             this.readers = IntStream.range(0, topic.partitions())
-                    .mapToObj(index -> new Reader(this, new Partition(table.topic(), index, topic.id())))
+                    .mapToObj(i -> new TableReader<>(table, new Partition(table.topic(), i, topic.id()), ports, this))
                     .toList();
-            this.decoded = new DecodedRows<>(
-                    table, readers.stream().map(reader -> reader.latest).toList());
+            this.decoded = new DecodedRows<>(table, index);
         }
 
         void start() {
-            readers.forEach(Reader::read);
+            load = this;
+            readers.forEach(TableReader::read);
             confirmIfWanted();
-            checkGrowthLater();
+            checkLater();
         }
 
-        boolean isCurrent() {
+        @Override
+        public boolean isCurrent() {
             return equals(load);
         }
 
@@ -133,8 +147,23 @@ final class TableCopy<K, V> {
             return confirming
                     .problem()
                     .or(() -> readers.stream()
-                            .flatMap(reader -> reader.backoff.problem().stream())
+                            .flatMap(reader -> reader.failure().stream())
                             .findFirst());
+        }
+
+        Optional<Problem> pendingSchema() {
+            return readers.stream()
+                    .flatMap(reader -> reader.pendingSchema().stream())
+                    .findFirst();
+        }
+
+        Optional<Problem> lingeringRow() {
+            String text = "%s was deleted under other bytes or in another partition, so it will come back when Kafka"
+                    + " removes that tombstone. Send a tombstone to %s. Keys with such rows: %d";
+            return index.lingeringRow()
+                    .filter(_ -> confirmedNanos != Long.MIN_VALUE)
+                    .map(row -> InputProblem.BROADCAST_ROW_LINGERS.of(
+                            table.topic(), text.formatted(row, row.address(), index.lingeringKeys())));
         }
 
         void confirmIfWanted() {
@@ -144,16 +173,33 @@ final class TableCopy<K, V> {
             }
         }
 
-        void onRead() {
-            if (readers.stream().mapToLong(reader -> reader.latest.bytes()).sum() > MAX_BYTES) {
-                giveUp("its rows take over " + (MAX_BYTES >> 20)
-                        + " MiB; delete some, or read it with table(...) and join");
-            } else {
-                endConfirmationIfReached();
+        @Override
+        public void onRow(Row<K, V> row) {
+            switch (index.apply(row, row.offset < passedOffsets[row.partition])) {
+                case TAKEN -> {}
+                case NEEDS_RELOAD -> reload();
+                case TOO_LARGE -> giveUp(TOO_LARGE);
             }
         }
 
-        void giveUp(String why) {
+        @Override
+        public void onRead() {
+            if (index.rowBytes() > MAX_BYTES) {
+                // Only an end shows whether the table is too large, or only was so once.
+                wantedNanos = ports.loop().nanos();
+                confirmIfWanted();
+            }
+            endConfirmationIfReached();
+        }
+
+        @Override
+        public void reload() {
+            load = null;
+            TableCopy.this.start();
+        }
+
+        @Override
+        public void giveUp(String why) {
             load = null;
             objection = Optional.of(why);
             ports.loop().schedule(RELOAD_PAUSE, TableCopy.this::start);
@@ -166,8 +212,8 @@ final class TableCopy<K, V> {
                     onEnds(result, nowNanos);
                 }
             });
-            for (int index = 0; index < readers.size(); index++) {
-                ports.log().extent(readers.get(index).partition, all.part(index));
+            for (int i = 0; i < readers.size(); i++) {
+                ports.log().extent(readers.get(i).partition(), all.part(i));
             }
         }
 
@@ -175,7 +221,7 @@ final class TableCopy<K, V> {
             switch (result) {
                 case Result.Failed<List<Log.Extent>> failed -> confirming.retry(failed.detail(), this::confirm);
                 case Result.Ok<List<Log.Extent>>(List<Log.Extent> found)
-                when found.stream().anyMatch(extent -> extent.start() > 0) -> giveUp(lostItsStart());
+                when found.stream().anyMatch(extent -> extent.start() > 0) -> giveUp(TableReader.LOST_ITS_START);
                 case Result.Ok<List<Log.Extent>>(List<Log.Extent> found) -> {
                     confirming.succeeded();
                     ends = found;
@@ -186,98 +232,47 @@ final class TableCopy<K, V> {
         }
 
         private void endConfirmationIfReached() {
-            if (!ends.isEmpty()
-                    && IntStream.range(0, ends.size())
-                            .allMatch(i -> readers.get(i).offset >= ends.get(i).end())) {
-                ends = List.of();
-                confirmedNanos = askedNanos;
-                caughtUpNanos = ports.loop().nanos();
-                isConfirming = false;
-                objection = Optional.empty();
-                wake.run();
-                confirmIfWanted();
+            if (ends.isEmpty()
+                    || IntStream.range(0, ends.size())
+                            .anyMatch(i -> readers.get(i).offset() < ends.get(i).end())) {
+                return;
+            }
+            long[] offsets = readers.stream().mapToLong(TableReader::offset).toArray();
+            if (index.rowBytes() > MAX_BYTES) {
+                giveUp(TOO_LARGE);
+            } else if (!index.endPass()) {
+                new Load(topic, index, offsets).start();
+            } else {
+                refill.objectionTo(topic.id(), Arrays.stream(offsets).anyMatch(end -> end > 0), index.rowCount())
+                        .ifPresentOrElse(this::giveUp, this::publish);
             }
         }
 
-        private void checkGrowthLater() {
-            ports.loop()
-                    .schedule(
-                            GROWTH_CHECK_INTERVAL,
-                            () -> ports.log().describeTopic(table.topic(), result -> {
-                                if (!isCurrent()) {
-                                    return;
-                                }
-                                if (result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo now)
-                                        && now.partitions() > topic.partitions()) {
-                                    load = null;
-                                    TableCopy.this.start();
-                                } else {
-                                    checkGrowthLater();
-                                }
-                            }));
-        }
-    }
-
-    /** Follows one partition. */
-    private final class Reader {
-        private final Load owner;
-        private final Partition partition;
-        private final LatestRecords<K, V> latest;
-        private final Backoff backoff = new Backoff(ports.loop());
-        private long offset;
-        private long heardMillis = ports.loop().wallMillis();
-
-        Reader(Load owner, Partition partition) {
-            this.owner = owner;
-            this.partition = partition;
-            this.latest = new LatestRecords<>(owner.topic.partitions() > 1);
+        private void publish() {
+            ends = List.of();
+            confirmedNanos = askedNanos;
+            caughtUpNanos = ports.loop().nanos();
+            isConfirming = false;
+            objection = Optional.empty();
+            wake.run();
+            confirmIfWanted();
         }
 
-        void read() {
-            ports.log().read(partition, offset, READ_BYTES, result -> {
-                if (owner.isCurrent()) {
-                    onAnswer(result);
-                }
-            });
+        private void checkLater() {
+            ports.loop().schedule(CHECK_INTERVAL, () -> ports.log().describeTopic(table.topic(), this::check));
         }
 
-        private void onAnswer(Result<Records> result) {
-            switch (result) {
-                case Result.Failed<Records>(Result.Fault fault, String detail)
-                when fault == Result.Fault.UNAVAILABLE -> backoff.retry(detail, this::read);
-                case Result.Failed<Records>(Result.Fault fault, String detail) ->
-                    owner.giveUp(fault == Result.Fault.TRIMMED ? lostItsStart() : detail);
-                case Result.Ok<Records>(Records records)
-                when !records.oversized().isEmpty() -> owner.giveUp("it has a record that is too large to read");
-                case Result.Ok<Records> _
-                when offset > 0 && ports.loop().wallMillis() - heardMillis > MAX_SILENCE_MILLIS -> {
-                    load = null;
-                    start();
-                }
-                case Result.Ok<Records>(Records records) -> apply(records);
+        private void check(Result<Log.TopicInfo> result) {
+            if (!isCurrent()) {
+                return;
+            }
+            boolean hasGrown = result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo now)
+                    && now.partitions() > topic.partitions();
+            if (hasGrown || index.isOutdatedByItsCodec()) {
+                reload();
+            } else {
+                checkLater();
             }
         }
-
-        private void apply(Records records) {
-            backoff.succeeded();
-            heardMillis = ports.loop().wallMillis();
-            for (int index = 0; index < records.count(); index++) {
-                // A record with no key is no row, and a compacted topic takes none.
-                if (records.keyLengths()[index] >= 0) {
-                    owner.decoded.onChanged(latest.apply(records, index));
-                }
-            }
-            offset = records.nextOffset();
-            owner.onRead();
-            if (owner.isCurrent()) {
-                read();
-            }
-        }
-    }
-
-    /** Workers that began earlier would have rows that later ones lack. */
-    private static String lostItsStart() {
-        return "retention or a purge has deleted its first records, so rows may be missing. Write the whole table to a new topic"
-                + " with cleanup.policy=compact, and upgrade the job to read that";
     }
 }

@@ -27,6 +27,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StateAt;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.Keys;
@@ -43,6 +44,7 @@ import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
+import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -71,7 +73,7 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context {
+public final class JobCall<K, V> implements Context, SourceMark.Carrier {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements StateAccess.Misses {
@@ -107,6 +109,7 @@ public final class JobCall<K, V> implements Context {
     private final Emissions emissions;
     private final JoinCall<K, V> joinCall;
     private final BroadcastCopies broadcasts;
+    private final SourceMarker marker;
 
     private final ServiceReplies replies = new ServiceReplies();
     private final MetricChanges metrics = new MetricChanges();
@@ -124,6 +127,8 @@ public final class JobCall<K, V> implements Context {
     private @Nullable RuntimeException refusal;
 
     private @Nullable VersionLoads versionLoads;
+    private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
+    private Optional<SourceMark> sourceMark = Optional.empty();
 
     private @Nullable CachedKey key;
     private @Nullable Records records;
@@ -152,6 +157,7 @@ public final class JobCall<K, V> implements Context {
         }
         this.stage = stage;
         this.broadcasts = broadcasts;
+        this.marker = new SourceMarker(job, stage);
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -168,6 +174,10 @@ public final class JobCall<K, V> implements Context {
     /** Says which range its next calls are for. */
     public void serve(UndeclaredStates.OfRange ofRange) {
         undeclared = ofRange;
+    }
+
+    void placeBy(SourcePlace.Finder ofRange) {
+        places = ofRange;
     }
 
     void loadUntil(VersionLoads ends) {
@@ -434,13 +444,22 @@ public final class JobCall<K, V> implements Context {
     @Override
     public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
         parking.requireItsThread();
-        useContext();
         return broadcasts.rows(table, stage, refused -> refusal = refused);
     }
 
     @Override
     public long timestampMillis() {
         return timestampMillis;
+    }
+
+    @Override
+    public Optional<SourceMark> sourceMark() {
+        return sourceMark;
+    }
+
+    @Override
+    public void setSourceMark(Optional<SourceMark> mark) {
+        sourceMark = mark;
     }
 
     @Override
@@ -464,7 +483,8 @@ public final class JobCall<K, V> implements Context {
     }
 
     private byte[] envelope(byte[] value, int output) {
-        return joinCall.envelope(value, output, timestampMillis, timer, records, index);
+        byte[] event = joinCall.envelope(value, output, timestampMillis, timer, records, index);
+        return sourceMark.isPresent() ? Envelope.withSourceMark(event, sourceMark.get()) : event;
     }
 
     private void check(StateSpec spec) {
@@ -509,6 +529,7 @@ public final class JobCall<K, V> implements Context {
         metrics.clear();
         replies.rewind();
         refusal = null;
+        sourceMark = Optional.empty();
         joinCall.begin();
     }
 
@@ -570,6 +591,7 @@ public final class JobCall<K, V> implements Context {
             }
             return false;
         }
+        sourceMark = marker.markOf(batch, index, timestampMillis, watermark, places);
         if (!joinCall.takeRecord(decodedKey, Objects.requireNonNull(key).hash(), value, batch, index)) {
             stage.function().process(decodedKey, value, this);
         }
@@ -593,6 +615,7 @@ public final class JobCall<K, V> implements Context {
 
     private Outcome joinHeld(CachedKey ofKey, JoinTimer due, JoinState.HeldEvent event) {
         timestampMillis = event.timestampMillis();
+        sourceMark = event.mark();
         try {
             joinCall.join(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), event);
             if (isTooLarge(ofKey)) {

@@ -14,12 +14,14 @@ import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.BoundedLateness;
+import dev.tidewater.engine.time.BroadcastRows;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.FutureRecords;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordTimes;
+import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
@@ -92,11 +94,12 @@ public final class Stages {
     }
 
     /** One for the caller alone, which can be parked. */
-    public JobCall<?, ?> borrow(int partition, UndeclaredStates.OfRange ofRange) {
+    public JobCall<?, ?> borrow(int partition, UndeclaredStates.OfRange ofRange, SourcePlace.Finder places) {
         Pool pool = pools.get(layout.stageOf(partition));
         JobCall<?, ?> call =
                 pool.idle().isEmpty() ? pool.factory().get() : pool.idle().removeLast();
         call.serve(ofRange);
+        call.placeBy(places);
         call.loadUntil(versionLoads);
         return call;
     }
@@ -201,10 +204,11 @@ public final class Stages {
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
         RecordTimes<?, ?> times = new RecordTimes<>(stage, index, history);
+        BroadcastRows tables = broadcasts.forDryCalls(stage);
         return new BoundedLateness(
                 time,
                 guard.apply(times),
-                guard.apply(times::ofAccepted),
+                guard.apply((records, at) -> times.ofAccepted(records, at, tables)),
                 stage.deadLetterTopic() != null,
                 new FutureRecords(
                         time,

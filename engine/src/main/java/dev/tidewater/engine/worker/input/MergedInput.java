@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.input;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -11,9 +12,11 @@ import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.SourcePosition;
+import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -182,6 +185,20 @@ public final class MergedInput implements RangeInput {
     @Override
     public Watermark lazyWatermark() {
         return turns.isEmpty() ? frontier : turns.getFirst().watermark;
+    }
+
+    @Override
+    public SourcePlace placeOf(Records records, int index, Watermark ofRange) {
+        for (Turn turn : turns) {
+            InputQueue.Share share = turn.share;
+            int found = share.batch.records().equals(records)
+                    ? Arrays.binarySearch(share.indices, 0, share.count, index)
+                    : -1;
+            if (found >= 0 && share.before != null) {
+                return new SourcePlace(share.before[found], turn.source.source.generation());
+            }
+        }
+        throw new IllegalStateException("offset " + records.offsets()[index] + " has no turn in " + range());
     }
 
     @Override

@@ -1,19 +1,21 @@
 package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The records that one range has read and not yet processed, in the order of their turns. */
-public sealed interface RangeInput permits InputQueue, MergedInput {
+public sealed interface RangeInput extends SourcePlace.Finder permits InputQueue, MergedInput {
     /** Is shown a record that is not yet at the head. Returns whether to go on. */
     interface Lookout {
         boolean see(InputBatch batch, int index, long rank, Watermark before, boolean awaitsJudgement);
@@ -46,6 +48,12 @@ public sealed interface RangeInput permits InputQueue, MergedInput {
 
     /** The same, for those who may not need to know it exactly. */
     Watermark lazyWatermark();
+
+    /** With one source, the range's watermark is its partition's. */
+    @Override
+    default SourcePlace placeOf(Records records, int index, Watermark ofRange) {
+        return new SourcePlace(ofRange, 0);
+    }
 
     /** The watermark once all that is queued has been processed. */
     long readWatermark();

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.join;
 
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
@@ -97,7 +98,13 @@ public final class AlignedJoin<K, V> {
                 .put(
                         number,
                         new HeldEvent(
-                                source, offset, context.timestampMillis(), holdMillis, input.streamMillis(), value));
+                                source,
+                                offset,
+                                context.timestampMillis(),
+                                holdMillis,
+                                input.streamMillis(),
+                                SourceMark.of(context),
+                                value));
         context.timers().set(new JoinTimer(JoinTimer.Kind.JOIN, dueMillis, number).toTimer());
         if (hasEventTime) {
             context.timers().set(new JoinTimer(JoinTimer.Kind.WATERMARK, holdMillis, number).toTimer());

@@ -5,9 +5,11 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.time.SourceTime;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -88,23 +90,40 @@ public final class JoinState {
      * @param offset where it was in the join's topic
      * @param holdMillis the time of its {@link JoinTimer.Kind#WATERMARK} timer, if the stage has event time
      * @param streamMillis the stream's progress when it arrived, so that it and all later events were sent after this
+     * @param mark if there is one, the offset is stored with its bits inverted
      * @param value as it was in the join's topic
      */
     public record HeldEvent(
-            SourceTime source, long offset, long timestampMillis, long holdMillis, long streamMillis, byte[] value) {
+            SourceTime source,
+            long offset,
+            long timestampMillis,
+            long holdMillis,
+            long streamMillis,
+            Optional<SourceMark> mark,
+            byte[] value) {
         private byte[] toBytes() {
-            return source.writeTo(ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + value.length))
-                    .putLong(offset)
+            int markBytes = mark.isPresent() ? SourceMark.BYTES : 0;
+            ByteBuffer out = source.writeTo(
+                            ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + markBytes + value.length))
+                    .putLong(mark.isPresent() ? ~offset : offset)
                     .putLong(timestampMillis)
                     .putLong(holdMillis)
-                    .putLong(streamMillis)
-                    .put(value)
-                    .array();
+                    .putLong(streamMillis);
+            mark.ifPresent(present -> present.writeTo(out));
+            return out.put(value).array();
         }
 
         private static HeldEvent read(ByteBuffer in) {
+            SourceTime source = SourceTime.readFrom(in);
+            long stored = in.getLong();
             return new HeldEvent(
-                    SourceTime.readFrom(in), in.getLong(), in.getLong(), in.getLong(), in.getLong(), rest(in));
+                    source,
+                    stored < 0 ? ~stored : stored,
+                    in.getLong(),
+                    in.getLong(),
+                    in.getLong(),
+                    stored < 0 ? Optional.of(SourceMark.readFrom(in)) : Optional.empty(),
+                    rest(in));
         }
     }
 

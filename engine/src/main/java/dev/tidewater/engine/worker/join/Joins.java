@@ -78,6 +78,11 @@ public final class Joins {
         return !involved.isEmpty() && topology.has(Feature.ALIGNED_JOINS);
     }
 
+    /** Whether the job must process nothing yet; see {@link dev.tidewater.engine.protocol.JoinLevel}. */
+    public boolean awaitLevel() {
+        return !involved.isEmpty() && !areAligned();
+    }
+
     public boolean involves(int stage) {
         return involved.get(stage);
     }

@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.storage.cell.PageQuery;
-import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.worker.cache.ParkedCopies;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.cache.WriteSet;
@@ -25,6 +24,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Takes one {@link PendingCall} at a time as far as it can go, and starts whatever it then waits for. */
 final class CallRunner {
@@ -38,7 +38,7 @@ final class CallRunner {
     private final int partition;
     private final PartitionParts parts;
     private final Epoch epoch;
-    private final UndeclaredStates.OfRange undeclared;
+    private final Supplier<JobCall<?, ?>> newCall;
     private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Predicate<PendingCall> followsOnlyEvents;
@@ -53,7 +53,7 @@ final class CallRunner {
             RangeCache cache,
             int partition,
             Epoch epoch,
-            UndeclaredStates.OfRange undeclared,
+            Supplier<JobCall<?, ?>> newCall,
             Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
             Predicate<PendingCall> followsOnlyEvents,
@@ -66,7 +66,7 @@ final class CallRunner {
         this.partition = partition;
         this.parts = new PartitionParts(workshop);
         this.epoch = epoch;
-        this.undeclared = undeclared;
+        this.newCall = newCall;
         this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
         this.followsOnlyEvents = followsOnlyEvents;
@@ -107,7 +107,7 @@ final class CallRunner {
             reset(pending);
             return;
         }
-        JobCall<?, ?> call = pending.call == null ? stages.borrow(partition, undeclared) : pending.call;
+        JobCall<?, ?> call = pending.call == null ? newCall.get() : pending.call;
         pending.call = call;
         call.peek(pending.peeks);
         if (!call.isParked()) {

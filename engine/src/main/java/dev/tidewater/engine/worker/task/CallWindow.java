@@ -5,8 +5,10 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.cache.CachedKey;
@@ -94,12 +96,12 @@ final class CallWindow {
                 cache,
                 partition,
                 epoch,
-                undeclared,
+                this::borrowCall,
                 pending -> pending == head,
                 this::isNextOfItsKey,
                 calls::followsOnlyEvents,
                 this::onWoken);
-        this.spare = workshop.stages().borrow(partition, undeclared);
+        this.spare = borrowCall();
     }
 
     /** What the head waits for, if it does. */
@@ -251,10 +253,18 @@ final class CallWindow {
         return pending.outcome;
     }
 
+    private JobCall<?, ?> borrowCall() {
+        SourcePlace.Finder places =
+                (records, index, watermark) -> workshop.facilities().features().has(Feature.SOURCE_MARKS)
+                        ? input.placeOf(records, index, watermark)
+                        : SourcePlace.UNKNOWN;
+        return workshop.stages().borrow(partition, undeclared, places);
+    }
+
     private Outcome park(PendingCall pending, Outcome outcome) {
         head = pending;
         runner.adopt(pending, spare, outcome);
-        spare = workshop.stages().borrow(partition, undeclared);
+        spare = borrowCall();
         headSinceNanos = loop.nanos();
         headWaitsSinceNanos = headSinceNanos;
         prefetchIfMissed(pending);

@@ -170,6 +170,9 @@ public final class RangeProcessor {
         if (outputSchemas.areAwaited() || home.isBlocked() || awaitsTables()) {
             return false;
         }
+        if (workshop.stages().joins().awaitLevel()) {
+            return false;
+        }
         input.beginTurn();
         if (!input.isEmpty()) {
             InputBatch batch = input.headBatch();
@@ -417,6 +420,9 @@ public final class RangeProcessor {
         if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
             return Optional.of(Wait.TABLE);
         }
+        if (workshop.stages().joins().awaitLevel() && !input.isEmpty()) {
+            return Optional.of(Wait.TABLE);
+        }
         if (window.awaited() != null) {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
@@ -590,6 +596,12 @@ public final class RangeProcessor {
         return false;
     }
 
+    private boolean awaitSchema(UnknownSchemaException pending, CallSite site) {
+        window.onBlocked();
+        Verdicts.pendingAt(site, pending).ifPresent(problem -> blockage.block(site, problem, null));
+        return false;
+    }
+
     private boolean onMisplaced(InputBatch batch, int index) {
         Optional<Problem> objection = MissedCounts.objectionToRejecting(
                 workshop.inputs().layout(),
@@ -643,6 +655,10 @@ public final class RangeProcessor {
                 }
                 own.onFired(key, due.get());
                 held.ifPresent(_ -> accept(key, due.get()));
+            }
+            case Outcome.Failed(UnknownSchemaException unknown)
+            when unknown.isPending() -> {
+                return awaitSchema(unknown, siteOf(due.get()));
             }
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);

@@ -14,9 +14,11 @@ import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.UsedTimes;
+import dev.tidewater.engine.worker.broadcast.DryCallGate;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one epoch reads one of its sources: where it starts, and which records' times it goes by. All the ranges that read a partition
@@ -31,6 +33,8 @@ final class SourceReader {
     private final PartitionHistory history;
     private final Frontier.Reader marks;
     private final SchemaGate schemas;
+    private final @Nullable DryCallGate broadcasts;
+    private boolean awaitsBroadcasts;
 
     /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
     private final UsedTimes usedTimes;
@@ -44,6 +48,11 @@ final class SourceReader {
         this.history = context.inputs().layout().historyOf(epoch, start.range());
         this.marks = marks;
         this.schemas = new SchemaGate(context, partition);
+        this.broadcasts = context.stages()
+                .broadcasts()
+                .newDryCallGate(
+                        context.stages().of(partition).stage(),
+                        context.facilities().ports().loop()::nanos);
         boolean isAlone = start.range().slice().equals(Slice.ALL) && !history.hasGrown();
         Checkpoint own = start.in(source);
         this.usedTimes = new UsedTimes(
@@ -103,14 +112,16 @@ final class SourceReader {
             @Override
             public boolean isPaused(Records records, int index) {
                 schemas.onNextRecord();
+                awaitsBroadcasts = broadcasts != null && !broadcasts.admits(records, index);
                 return schemas.awaitsOutputSchemas()
                         || (!skips.isEmpty() && skips.pausesTime(siteOf(records, index)))
-                        || (!isSkipped(records, index) && schemas.awaitsVerdict(records, index));
+                        || (!isSkipped(records, index) && schemas.awaitsVerdict(records, index))
+                        || awaitsBroadcasts;
             }
 
             @Override
             public boolean waitsBriefly() {
-                return schemas.waitsBriefly();
+                return schemas.waitsBriefly() || awaitsBroadcasts;
             }
 
             @Override

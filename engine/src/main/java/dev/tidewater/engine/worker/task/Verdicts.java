@@ -63,10 +63,14 @@ final class Verdicts {
     Optional<Problem> problemOf(UnknownSchemaException unknown, Records records, int index) {
         CallSite site = siteOf(records.offsets()[index]);
         return unknown.isPending()
-                ? unknown.reason()
-                        .map(why -> InputProblem.SCHEMA_PENDING.of(
-                                partition, "waiting at " + site + " for a schema: " + why))
+                ? pendingAt(site, unknown)
                 : Optional.of(unknownSchema(unknown, site, records, index));
+    }
+
+    static Optional<Problem> pendingAt(CallSite site, UnknownSchemaException pending) {
+        return pending.reason()
+                .map(why -> InputProblem.SCHEMA_PENDING.of(
+                        site.partition(), "waiting at " + site + " for a schema: " + why));
     }
 
     private Problem unknownSchema(UnknownSchemaException unknown, CallSite site, Records records, int index) {

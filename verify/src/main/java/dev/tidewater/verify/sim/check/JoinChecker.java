@@ -24,16 +24,10 @@ public final class JoinChecker implements SimPartition.Observer {
     private record Change(long stampMillis, String row) {}
 
     /** A use, with how many changes of each of its rows came before it. */
-    private record Sent(Billing.Use use, long stampMillis, int plansBefore, int ratesBefore, boolean isAligned) {}
+    private record Sent(Billing.Use use, long stampMillis, int plansBefore, int ratesBefore) {}
 
     private final Map<String, List<Change>> changes = new HashMap<>();
     private final Map<String, Deque<Sent>> unbilled = new TreeMap<>();
-    private boolean isAligned = true;
-
-    /** Says whether the rows that later uses see are promised. They are not while the job is at an earlier feature level. */
-    public void promiseRows(boolean promised) {
-        isAligned = promised;
-    }
 
     /** @param key a customer or a region */
     public void onChange(String key, long stampMillis, String row) {
@@ -46,8 +40,7 @@ public final class JoinChecker implements SimPartition.Observer {
                         use,
                         stampMillis,
                         changesOf(use.customer()).size(),
-                        changesOf(use.region()).size(),
-                        isAligned));
+                        changesOf(use.region()).size()));
     }
 
     @Override
@@ -65,11 +58,9 @@ public final class JoinChecker implements SimPartition.Observer {
         if (bill.endsWith(Billing.LATE)) {
             throw new Violation("P17", "the bill '" + bill + "' fell behind the watermark");
         }
-        if (sent.isAligned()) {
-            String[] rows = bill.substring(use.text().length() + 1).split(" ", -1);
-            requireRow(sent, use.customer(), sent.plansBefore(), rows[0]);
-            requireRow(sent, use.region(), sent.ratesBefore(), rows[1]);
-        }
+        String[] rows = bill.substring(use.text().length() + 1).split(" ", -1);
+        requireRow(sent, use.customer(), sent.plansBefore(), rows[0]);
+        requireRow(sent, use.region(), sent.ratesBefore(), rows[1]);
     }
 
     public Optional<String> missing() {

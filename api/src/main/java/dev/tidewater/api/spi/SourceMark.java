@@ -1,0 +1,63 @@
+package dev.tidewater.api.spi;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * Where an event stood in its input. It travels with what the event causes, so that an erasure can place a late record by the log, and not
+ * by how far behind the job is. An event has one if it is late, or is in a partition that its topic has gained. A job has no need of this class.
+ *
+ * @param metMillis the watermark of its own partition if it is late, or else {@link #ON_TIME}
+ * @param origin a hash of its topic and its key there
+ * @param generation how often that topic had grown when it was sent
+ */
+public record SourceMark(long metMillis, int origin, int generation) {
+    public static final long ON_TIME = Long.MIN_VALUE;
+    public static final int BYTES = Long.BYTES + 2 * Integer.BYTES;
+
+    /** The end of the name of a state that every operator with an erasure declares. */
+    public static final String ERASED_AT = "erased-at";
+
+    /** A context that knows its call's mark, and gives it to what the call emits. */
+    public interface Carrier {
+        Optional<SourceMark> sourceMark();
+
+        void setSourceMark(Optional<SourceMark> mark);
+    }
+
+    public static boolean isNeededBy(Job job) {
+        return job.stages().stream()
+                .flatMap(stage -> stage.states().stream())
+                .anyMatch(state -> state.name().endsWith("." + ERASED_AT));
+    }
+
+    public static Optional<SourceMark> of(Context context) {
+        return context instanceof Carrier carrier ? carrier.sourceMark() : Optional.empty();
+    }
+
+    public static void set(Context context, Optional<SourceMark> mark) {
+        if (context instanceof Carrier carrier) {
+            carrier.setSourceMark(mark);
+        }
+    }
+
+    public static SourceMark readFrom(ByteBuffer in) {
+        return new SourceMark(in.getLong(), in.getInt(), in.getInt());
+    }
+
+    /** Savepoints keep these bytes. */
+    public ByteBuffer writeTo(ByteBuffer out) {
+        return out.putLong(metMillis).putInt(origin).putInt(generation);
+    }
+
+    public boolean isLate() {
+        return metMillis != ON_TIME;
+    }
+
+    /** Whether this event's key had sent the other before a growth moved it to another partition. */
+    public boolean followsAcrossGrowth(SourceMark other) {
+        return origin == other.origin && generation > other.generation;
+    }
+}

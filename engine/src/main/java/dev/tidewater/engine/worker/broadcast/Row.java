@@ -1,0 +1,164 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.port.Records;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One record of a broadcast table. Its key is decoded when it is read, and its value when a call first asks for that. */
+final class Row<K, V> {
+    /** About what a row's objects take, apart from its bytes. */
+    private static final int BYTES_PER_ROW = 256;
+
+    private static final int MOST_BYTES_SHOWN = 512;
+
+    /** A key as the job's codec writes it, however the sender did. A key that cannot be decoded has only the sender's bytes. */
+    static final class Identity implements Comparable<Identity> {
+        private final byte[] bytes;
+        private final boolean isDecoded;
+
+        private Identity(byte[] bytes, boolean isDecoded) {
+            this.bytes = bytes;
+            this.isDecoded = isDecoded;
+        }
+
+        static <K> Identity of(BroadcastTable<K, ?> table, K key) {
+            return new Identity(table.keyCodec().encode(key), true);
+        }
+
+        boolean isDecoded() {
+            return isDecoded;
+        }
+
+        @Override
+        public int compareTo(Identity other) {
+            return isDecoded == other.isDecoded
+                    ? Arrays.compareUnsigned(bytes, other.bytes)
+                    : Boolean.compare(isDecoded, other.isDecoded);
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Identity that && compareTo(that) == 0;
+        }
+
+        /** It is below {@link Keys#HASH_LIMIT}. */
+        @Override
+        public int hashCode() {
+            return Keys.hash(bytes);
+        }
+    }
+
+    final int partition;
+    final long offset;
+    final long timestampMillis;
+    private final BroadcastTable<K, V> table;
+    private final byte[] keyBytes;
+    private final byte @Nullable [] valueBytes;
+    private final boolean isOversized;
+    private final Identity identity;
+    private @Nullable K key;
+    private @Nullable Throwable keyFailure;
+    private @Nullable V value;
+
+    /** @param index of a record that has a whole key */
+    Row(BroadcastTable<K, V> table, int partition, Records records, int index) {
+        int length = records.valueLengths()[index];
+        this.table = table;
+        this.partition = partition;
+        this.offset = records.offsets()[index];
+        this.timestampMillis = records.timestamps()[index];
+        this.keyBytes = copy(records, records.keyStarts()[index], records.keyLengths()[index]);
+        this.valueBytes = length < 0 ? null : copy(records, records.valueStarts()[index], length);
+        this.isOversized = records.isOversized(index);
+        this.identity = identify();
+    }
+
+    Identity identity() {
+        return identity;
+    }
+
+    boolean isTombstone() {
+        return valueBytes == null;
+    }
+
+    /** Whether Kafka's compaction takes the two for records of one key. */
+    boolean isCompactedWith(Row<K, V> other) {
+        return partition == other.partition && Arrays.equals(keyBytes, other.keyBytes);
+    }
+
+    K key() {
+        return Objects.requireNonNull(key);
+    }
+
+    Optional<Throwable> keyFailure() {
+        return Optional.ofNullable(keyFailure);
+    }
+
+    Optional<UnknownSchemaException> unknownKeySchema() {
+        return keyFailure instanceof UnknownSchemaException unknown ? Optional.of(unknown) : Optional.empty();
+    }
+
+    /** For a key that could not be decoded: whether the codec has learnt to since. */
+    boolean hasBecomeReadable() {
+        try {
+            var _ = Identity.of(table, decodeKey());
+            return true;
+        } catch (Throwable e) {
+            JobFailure.passOnIfFatal(e);
+            return false;
+        }
+    }
+
+    Optional<V> value() {
+        if (isOversized) {
+            throw new BadRecordException("it is too large");
+        }
+        if (value == null && valueBytes != null) {
+            value = table.valueCodec().decodeInput(valueBytes, 0, valueBytes.length);
+        }
+        return Optional.ofNullable(value);
+    }
+
+    long bytes() {
+        return (long) BYTES_PER_ROW + keyBytes.length + (valueBytes == null ? 0 : valueBytes.length);
+    }
+
+    /** What a sender needs to replace this very record. */
+    String address() {
+        return "partition " + partition + ", key bytes "
+                + HexFormat.of().formatHex(keyBytes, 0, Math.min(keyBytes.length, MOST_BYTES_SHOWN))
+                + (keyBytes.length > MOST_BYTES_SHOWN ? "..." : "");
+    }
+
+    @Override
+    public String toString() {
+        return "the %s at offset %d of the broadcast table %s"
+                .formatted(isTombstone() ? "tombstone" : "row", offset, table.topic());
+    }
+
+    private Identity identify() {
+        try {
+            key = decodeKey();
+            return Identity.of(table, key);
+        } catch (Throwable e) {
+            keyFailure = JobFailure.of(e);
+            return new Identity(keyBytes, false);
+        }
+    }
+
+    private K decodeKey() {
+        return table.keyCodec().decodeInput(keyBytes, 0, keyBytes.length);
+    }
+
+    private static byte[] copy(Records records, int start, int length) {
+        return Arrays.copyOfRange(records.data(), start, start + length);
+    }
+}

@@ -1,0 +1,228 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A broadcast table's keys and values begin with a digit, their schema's id. A result is the length of its key's row, or 0. */
+class BroadcastKeysTest extends StagedCounts {
+    private static final String TABLE = "plans";
+    private static final String LARGE = "1" + "x".repeat(1 << 20);
+
+    private final Map<Character, UnknownSchemaException> unknownIds;
+
+    BroadcastKeysTest() {
+        Map<Character, UnknownSchemaException> ids = new HashMap<>();
+        super(lookingUp(ids));
+        unknownIds = ids;
+    }
+
+    private static Job lookingUp(Map<Character, UnknownSchemaException> unknownIds) {
+        Codec<String> framed = new Codec<>() {
+            @Override
+            public byte[] encode(String text) {
+                return Codecs.STRING.encode("0" + text);
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                if (unknownIds.containsKey((char) bytes[offset])) {
+                    throw unknownIds.get((char) bytes[offset]);
+                }
+                return Codecs.STRING.decode(bytes, offset + 1, length - 1);
+            }
+        };
+        BroadcastTable<String, String> plans = new BroadcastTable<>(TABLE, framed, framed);
+        return Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+                .readingBroadcast(plans)
+                .writing(COUNTS)
+                .onTimer((key, _, context) -> context.emit(COUNTS, key, lengthOf(context.rows(plans), key)))
+                .process((key, value, context) -> {
+                    if (value.equals("timer")) {
+                        context.timers().set(Timer.inProcessingTime(0));
+                    } else {
+                        context.emit(COUNTS, key, lengthOf(context.rows(plans), key));
+                    }
+                });
+    }
+
+    private static long lengthOf(BroadcastTable.Rows<String, String> rows, String key) {
+        return rows.get(key).orElse("").length();
+    }
+
+    @BeforeEach
+    void start() {
+        startOneWorker();
+        write(0, "1promo", "1half");
+        assertThat(ask()).containsExactly(4L);
+    }
+
+    @Test
+    void aTombstoneWhoseSchemaIsBeingLookedUpIsAwaited() {
+        unknownIds.put('2', UnknownSchemaException.pending("the registry is down"));
+        write(0, "2promo", null);
+        assertThat(ask()).containsExactly(4L);
+        assertThat(problems().toString()).contains("tombstone at offset 1", "the registry is down");
+
+        unknownIds.clear();
+
+        assertThat(ask()).containsExactly(4L, 0L, 0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"event", "timer"})
+    void aRowWhoseSchemaIsBeingLookedUpIsNoBadRow(String caller) {
+        unknownIds.put('2', UnknownSchemaException.pending("the registry is down"));
+        write(0, "1promo", "2third");
+        send("promo", caller);
+        pass(5);
+        assertThat(problems())
+                .singleElement()
+                .asString()
+                .contains("the registry is down")
+                .doesNotContain("skip-record");
+
+        unknownIds.clear();
+
+        assertThat(ask()).containsExactly(4L, 5L, 5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTombstoneWithAnUnknownSchemaHoldsLookupsUntilEitherAdviceIsFollowed(boolean isGarbage) {
+        unknownIds.put('9', new UnknownSchemaException(new byte[] {'9'}, List.of()));
+        write(0, "9promo", null);
+        assertThat(ask()).containsExactly(4L);
+        assertThat(problems().toString()).contains("let the job read that schema", "any value and then a tombstone");
+
+        if (isGarbage) {
+            write(0, "9promo", "any");
+            write(0, "9promo", null);
+        } else {
+            unknownIds.clear();
+        }
+
+        assertThat(ask()).hasSize(3).endsWith(isGarbage ? 4L : 0L);
+    }
+
+    @Test
+    void aRowThatWasDeletedUnderOtherBytesStaysDeletedAfterARestartAndTheAdviceMakesThatLast() {
+        write(0, "2promo", null);
+        restart(cluster.workers());
+        assertThat(ask()).containsExactly(4L, 0L);
+        assertThat(problems().toString()).contains("Send a tombstone to partition 0, key bytes 3170726f6d6f");
+
+        write(0, "1promo", null);
+        pass(5);
+        assertThat(problems()).isEmpty();
+
+        assertThat(askAfterCompactionAndARestart()).containsExactly(4L, 0L, 0L);
+    }
+
+    @Test
+    void aRowThatWasDeletedUnderOtherBytesStaysDeletedWhenKafkaHasRemovedTheTombstone() {
+        write(0, "2promo", null);
+
+        List<Long> results = askAfterCompactionAndARestart();
+
+        KnownBug.expectFailure("BT1", "[4L, 4L]", () -> assertThat(results).containsExactly(4L, 0L));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aTableThatWasFarTooLargeGoesOnOnceItsRowsAreDeleted(int partitions) {
+        cluster.kafka().grow(TABLE, partitions);
+        IntStream.range(0, 70).forEach(key -> write(0, "1k" + key, LARGE));
+        assertThat(ask()).containsExactly(4L);
+        assertThat(problems().toString()).contains("delete some");
+
+        IntStream.range(0, 70).forEach(key -> write(partitions - 1, "1k" + key, null));
+
+        assertThat(ask()).containsExactly(4L, 4L, 4L);
+    }
+
+    @Test
+    void deletedRowsOfATableWithTwoPartitionsDoNotCountTowardsItsSize() {
+        cluster.kafka().grow(TABLE, 2);
+        pass(10);
+
+        IntStream.range(0, 70).forEach(key -> write(key % 2, LARGE + key, null));
+
+        assertThat(ask()).containsExactly(4L, 4L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void eventsWaitWhileATopicThatWasCreatedAgainIsEmptyOrFilling() {
+        write(0, "1other", "1any");
+        assertThat(ask()).hasSize(2);
+        cluster.kafka().recreate(TABLE, 1);
+        assertThat(ask()).hasSize(2);
+        assertThat(problems().toString()).contains("created again, and has 0 rows where it had 2");
+
+        write(0, "1other", "1any");
+        pass(4);
+        write(0, "1promo", "1third");
+
+        assertThat(ask()).containsExactly(4L, 4L, 5L, 5L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void anyTombstoneSaysThatATopicThatWasCreatedAgainIsToStayEmpty() {
+        cluster.kafka().recreate(TABLE, 1);
+        assertThat(ask()).containsExactly(4L);
+
+        write(0, "1any", null);
+
+        assertThat(ask()).containsExactly(4L, 0L, 0L);
+    }
+
+    @Test
+    void aWorkerThatStartsBeforeATopicHasBeenFilledAgainWaitsToo() {
+        cluster.kafka().recreate(TABLE, 1);
+        restart(cluster.workers());
+
+        List<Long> results = ask();
+
+        KnownBug.expectFailure("BT2", "[4L, 0L]", () -> assertThat(results).containsExactly(4L));
+    }
+
+    private List<Long> askAfterCompactionAndARestart() {
+        write(0, "1other", "1any");
+        pass(1);
+        only(TABLE).electCleanedReplica(world.timeline().wallMillis());
+        restart(cluster.workers());
+        return ask();
+    }
+
+    private List<Long> ask() {
+        send("promo", "event");
+        pass(20);
+        return counts();
+    }
+
+    private void write(int partition, String key, String value) {
+        byte[] bytes = value == null ? null : Codecs.STRING.encode(value);
+        List<Entry> row = List.of(new Entry(Codecs.STRING.encode(key), bytes, List.of()));
+        cluster.kafka()
+                .partitions(TABLE)
+                .get(partition)
+                .produce(row, world.timeline().wallMillis(), 0);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/** An erasure's inputs grow or are compacted. An event is its own time, and is a result unless it is dropped. */
+class ErasureInputsTest {
+    private static final String CUSTOMERS = "customers";
+
+    @Nested
+    class ByDefault extends Erasing {
+        ByDefault() {
+            super(customers());
+        }
+
+        @Test
+        void afterAGrowthALateRecordIsJudgedByItsOwnPartitionHoweverFarBehindTheOthersAre() {
+            startOneWorker();
+            grow();
+            String moved = keyIn(1, 0);
+
+            sendAll(keyIn(1, 1), 500);
+            sendAll(moved, 100, 300);
+            delete(moved, 200);
+            closeAll();
+
+            assertThat(counts()).containsExactlyInAnyOrder(300L, 500L);
+        }
+
+        @Test
+        void aKeysRecordsInItsNewPartitionDoNotOvertakeALateOneInItsOld() {
+            startOneWorker();
+            String moved = keyIn(1, 0);
+            cluster.workers().forEach(worker -> worker.kill());
+            sendAll(keyIn(0, 0), 500);
+            sendAll(moved, 100);
+            grow();
+            sendAll(moved, 200, 150, 300);
+            cluster.ensureWorkers(1);
+            closeAll();
+
+            assertThat(counts()).containsExactly(100L, 150L, 200L, 300L, 500L);
+        }
+
+        @Test
+        void aCompactedTableIsBlockedAndTheStatusNamesTheErasure() {
+            startOnACompactedTable();
+
+            assertThat(counts()).isEmpty();
+            assertThat(problems().toString()).contains("erasedBy", "say acceptingCompaction()");
+        }
+    }
+
+    @Nested
+    class AsAdvised extends Erasing {
+        AsAdvised() {
+            super(customers().acceptingCompaction());
+        }
+
+        @Test
+        void aCompactedTableErasesByTheTombstonesThatAreLeft() {
+            startOnACompactedTable();
+
+            assertThat(counts()).containsExactly(500L);
+            assertThat(problems()).isEmpty();
+        }
+    }
+
+    private static Stage.Builder<String, String> customers() {
+        return Job.reading(CUSTOMERS, Codecs.STRING, Codecs.STRING)
+                .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late"));
+    }
+
+    private abstract static class Erasing extends StagedCounts {
+        Erasing(Stage.Builder<String, String> customers) {
+            super(erasingBy(customers));
+        }
+
+        private static Job erasingBy(Stage.Builder<String, String> customers) {
+            Pipeline pipeline = new Pipeline();
+            EventTime<String> time = EventTime.<String>of(Long::parseLong, Duration.ZERO)
+                    .allowingLateness(Duration.ofDays(1))
+                    .lateTo("late");
+            pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING).eventTime(time))
+                    .byKey()
+                    .erasedBy(pipeline.table(customers))
+                    .<Long>process("echo", (_, millis, _, out) -> out.accept(Long.parseLong(millis)))
+                    .to(COUNTS);
+            return pipeline.job();
+        }
+
+        void startOnACompactedTable() {
+            delete("ann", 50);
+            delete("ann", 200);
+            pass(1);
+            only(CUSTOMERS).electCleanedReplica(0);
+            startOneWorker();
+            sendAll("ann", 500, 100);
+            closeAll();
+        }
+
+        void grow() {
+            cluster.kafka().grow(INPUT, 2);
+            pass(30);
+        }
+
+        String keyIn(int partition, int skipped) {
+            return IntStream.range(0, 99)
+                    .mapToObj(number -> "k" + number)
+                    .filter(key -> scenario.partitionOf(key, 2) == partition)
+                    .toList()
+                    .get(skipped);
+        }
+
+        void sendAll(String key, long... times) {
+            for (long millis : times) {
+                send(key, "" + millis);
+                pass(1);
+            }
+        }
+
+        void delete(String key, long millis) {
+            only(CUSTOMERS).produce(List.of(new Entry(Codecs.STRING.encode(key), null, List.of())), millis, 0);
+        }
+
+        void closeAll() {
+            sendAll(keyIn(0, 2), 9_000);
+            sendAll(keyIn(1, 2), 9_000);
+            delete("nobody", 9_000);
+            pass(40);
+        }
+    }
+}
