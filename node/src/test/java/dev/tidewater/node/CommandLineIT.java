@@ -22,6 +22,7 @@ class CommandLineIT {
             frobnicate                                                   | frobnicate
             up --dir D --job metering --workers 2 --colour               | --colour
             up --dir D --job metering --workers 0                        | --workers must be at least 1
+            up --dir D --job orders --workers 2 --feature-level 0        | Give --feature-level 1, or leave the option out
             up --dir D --workers 2                                       | needs --job
             up --dir D --job nothing --workers 2                         | the jobs are: metering
             up --dir D --job metering --workers 2 --set cache-bytes=lots | a size such as

@@ -3,7 +3,6 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.MapState;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SourceMark;
 import java.nio.ByteBuffer;
@@ -16,30 +15,32 @@ import java.util.Optional;
 
 /**
  * Holds the records of a {@link TimeOrder} that have a {@link SourceMark}, each until a time of its own. They come back in the order of those
- * times and then of their arrival, each in a call that has its timestamp and its mark.
+ * times and then of their offsets at the source, each in a call that has its timestamp and its mark.
  *
  * <p>They lie in the order's maps under a time that no record can have, so a job's declared states are the same at every feature level.
  */
 final class MarkedRecords<V> {
     private static final long NO_INSTANT = Long.MAX_VALUE;
 
-    private record Ticket(long dueMillis, long number, long ownMillis, SourceMark mark) {
+    /** Its bytes are a record's key in the map, and in hex the tag of its timer. */
+    private record Ticket(long dueMillis, SourceMark mark, long number, long ownMillis) {
         static Ticket read(byte[] bytes) {
             ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES);
-            return new Ticket(in.getLong() ^ Long.MIN_VALUE, in.getLong(), in.getLong(), SourceMark.readFrom(in));
+            return new Ticket(in.getLong() ^ Long.MIN_VALUE, SourceMark.readFrom(in), in.getLong(), in.getLong());
         }
 
-        static byte[] startOf(long dueMillis, long number) {
-            return ByteBuffer.allocate(3 * Long.BYTES)
+        static byte[] startOf(long dueMillis) {
+            return ByteBuffer.allocate(2 * Long.BYTES)
                     .put(Codecs.LONG.encode(NO_INSTANT))
                     .putLong(dueMillis ^ Long.MIN_VALUE)
-                    .putLong(number)
                     .array();
         }
 
         byte[] toBytes() {
             ByteBuffer out = ByteBuffer.allocate(4 * Long.BYTES + SourceMark.BYTES);
-            return mark.writeTo(out.put(startOf(dueMillis, number)).putLong(ownMillis))
+            return mark.writeTo(out.put(startOf(dueMillis)))
+                    .putLong(number)
+                    .putLong(ownMillis)
                     .array();
         }
     }
@@ -58,7 +59,7 @@ final class MarkedRecords<V> {
     void hold(V value, SourceMark mark, long dueMillis, Context context) {
         long number = context.state(counts).getOrDefault(NO_INSTANT, 0L);
         context.state(counts).put(NO_INSTANT, number + 1);
-        store(new Ticket(dueMillis, number, context.timestampMillis(), mark), value, context);
+        store(new Ticket(dueMillis, mark, number, context.timestampMillis()), value, context);
     }
 
     /**
@@ -71,7 +72,7 @@ final class MarkedRecords<V> {
         }
         long limitMillis = mark.isLate() ? mark.metMillis() : context.timestampMillis() - 1;
         List<Map.Entry<byte[], V>> overtaken = new ArrayList<>();
-        from(limitMillis + 1, 0, context).forEachRemaining(entry -> {
+        from(limitMillis + 1, context).forEachRemaining(entry -> {
             if (mark.followsAcrossGrowth(Ticket.read(entry.getKey()).mark())) {
                 overtaken.add(entry);
             }
@@ -81,7 +82,7 @@ final class MarkedRecords<V> {
             long dueMillis = Math.max(old.ownMillis(), limitMillis);
             context.state(records).remove(entry.getKey());
             context.timers().cancel(timerOf(old));
-            store(new Ticket(dueMillis, old.number(), old.ownMillis(), old.mark()), entry.getValue(), context);
+            store(new Ticket(dueMillis, old.mark(), old.number(), old.ownMillis()), entry.getValue(), context);
         }
     }
 
@@ -91,27 +92,20 @@ final class MarkedRecords<V> {
 
     /** Gives a timer's record, if the call has that record's timestamp. Otherwise it sets the timer for that time, which fires next. */
     Optional<V> take(Timer timer, Context context) {
-        ByteBuffer tag = ByteBuffer.wrap(HexFormat.of().parseHex(timer.tag().substring(tagStart.length())));
-        long dueMillis = tag.getLong();
-        long number = tag.getLong();
-        MapState<byte[], V> held = context.state(records);
-        List<Map.Entry<byte[], V>> found =
-                held.entries(Ticket.startOf(dueMillis, number), Ticket.startOf(dueMillis, number + 1));
-        if (found.isEmpty()) {
-            // An upgrade has abandoned the state.
-            return Optional.empty();
-        }
-        Ticket ticket = Ticket.read(found.get(0).getKey());
+        byte[] name = HexFormat.of().parseHex(timer.tag().substring(tagStart.length()));
+        Ticket ticket = Ticket.read(name);
         if (timer.atMillis() != ticket.ownMillis()) {
             context.timers().set(Timer.inEventTime(ticket.ownMillis()).tagged(timer.tag()));
             return Optional.empty();
         }
-        held.remove(found.get(0).getKey());
-        if (!from(dueMillis, number, context).hasNext()) {
+        // It is missing only if an upgrade has abandoned the state.
+        Optional<V> value = Optional.ofNullable(context.state(records).get(name));
+        context.state(records).remove(name);
+        if (!from(ticket.dueMillis(), context).hasNext()) {
             context.state(counts).remove(NO_INSTANT);
         }
         SourceMark.set(context, Optional.of(ticket.mark()));
-        return Optional.of(found.get(0).getValue());
+        return value;
     }
 
     private void store(Ticket ticket, V value, Context context) {
@@ -120,14 +114,13 @@ final class MarkedRecords<V> {
     }
 
     private Timer timerOf(Ticket ticket) {
-        HexFormat hex = HexFormat.of();
         return Timer.inEventTime(ticket.dueMillis())
-                .tagged(tagStart + hex.toHexDigits(ticket.dueMillis()) + hex.toHexDigits(ticket.number()));
+                .tagged(tagStart + HexFormat.of().formatHex(ticket.toBytes()));
     }
 
-    private Iterator<Map.Entry<byte[], V>> from(long dueMillis, long number, Context context) {
+    private Iterator<Map.Entry<byte[], V>> from(long dueMillis, Context context) {
         return context.state(records)
-                .scan(Ticket.startOf(dueMillis, number), Ticket.startOf(Long.MAX_VALUE, Long.MAX_VALUE))
+                .scan(Ticket.startOf(dueMillis), Ticket.startOf(Long.MAX_VALUE))
                 .iterator();
     }
 }

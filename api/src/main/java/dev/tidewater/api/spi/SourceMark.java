@@ -9,13 +9,13 @@ import java.util.Optional;
  * Where an event stood in its input. It travels with what the event causes, so that an erasure can place a late record by the log, and not
  * by how far behind the job is. An event has one if it is late, or is in a partition that its topic has gained. A job has no need of this class.
  *
+ * @param generation how often its topic had grown when it was sent
  * @param metMillis the watermark of its own partition if it is late, or else {@link #ON_TIME}
  * @param origin a hash of its topic and its key there
- * @param generation how often that topic had grown when it was sent
  */
-public record SourceMark(long metMillis, int origin, int generation) {
+public record SourceMark(int generation, long offset, long metMillis, int origin) {
     public static final long ON_TIME = Long.MIN_VALUE;
-    public static final int BYTES = Long.BYTES + 2 * Integer.BYTES;
+    public static final int BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
     /** The end of the name of a state that every operator with an erasure declares. */
     public static final String ERASED_AT = "erased-at";
@@ -44,12 +44,12 @@ public record SourceMark(long metMillis, int origin, int generation) {
     }
 
     public static SourceMark readFrom(ByteBuffer in) {
-        return new SourceMark(in.getLong(), in.getInt(), in.getInt());
+        return new SourceMark(in.getInt(), in.getLong(), in.getLong(), in.getInt());
     }
 
-    /** Savepoints keep these bytes. */
+    /** Savepoints keep these bytes, which sort one key's events as they were sent. */
     public ByteBuffer writeTo(ByteBuffer out) {
-        return out.putLong(metMillis).putInt(origin).putInt(generation);
+        return out.putInt(generation).putLong(offset).putLong(metMillis).putInt(origin);
     }
 
     public boolean isLate() {

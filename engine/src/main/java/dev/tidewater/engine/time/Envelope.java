@@ -156,7 +156,7 @@ public final class Envelope {
     }
 
     public static SourceTime sourceOf(Records records, int index) {
-        return headerBytes(records, index) >= HEADER_BYTES + SourceTime.BYTES
+        return headerBytes(records, index) > HEADER_BYTES && kindOf(records, index) != MARKED_EVENT
                 ? SourceTime.readFrom(
                         ByteBuffer.wrap(records.data(), records.valueStarts()[index] + HEADER_BYTES, SourceTime.BYTES))
                 : SourceTime.UNKNOWN;

@@ -47,9 +47,10 @@ class ErasureInputsTest {
             sendAll(moved, 100);
             grow();
             sendAll(moved, 200, 150, 300);
-            cluster.ensureWorkers(1);
+            cluster.workers().forEach(cluster::boot);
             closeAll();
 
+            assertThat(problems()).isEmpty();
             assertThat(counts()).containsExactly(100L, 150L, 200L, 300L, 500L);
         }
 

@@ -265,6 +265,10 @@ class GrownTableTest {
                 }
             });
             startOneWorker();
+            if (featureLevel == 0) {
+                // The load was planned at level 0, but a join runs only above it.
+                order(new Remedy.RaiseFeatureLevel(Optional.of(1)));
+            }
 
             assertThat(hasElected).isTrue();
             assertRowsAreRight();

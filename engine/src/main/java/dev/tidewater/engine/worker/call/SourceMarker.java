@@ -47,6 +47,10 @@ final class SourceMarker {
                 isLate ? Math.min(place.watermark().millis(), time.tooLateFrom(millis) - 1) : SourceMark.ON_TIME;
         int keyLength = records.keyLengths()[index];
         int keyHash = keyLength < 0 ? 0 : Keys.hash(records.data(), records.keyStarts()[index], keyLength);
-        return Optional.of(new SourceMark(metMillis, keyHash ^ stage.input().hashCode(), generation));
+        return Optional.of(new SourceMark(
+                generation,
+                records.offsets()[index],
+                metMillis,
+                keyHash ^ stage.input().hashCode()));
     }
 }
