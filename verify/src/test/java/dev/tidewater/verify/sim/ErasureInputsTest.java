@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -52,6 +53,28 @@ class ErasureInputsTest {
 
             assertThat(problems()).isEmpty();
             assertThat(counts()).containsExactly(100L, 150L, 200L, 300L, 500L);
+        }
+
+        @Test
+        void theFirstRecordOfANewPartitionHasTheSameFateWheneverTheGrowthIsNoticed() {
+            List<Long> calm = resultsOfAnOldFirstRecord(false);
+            List<Long> behind = new ByDefault().resultsOfAnOldFirstRecord(true);
+
+            KnownBug.expectFailure("ER1", "[100L, 500L]", () -> assertThat(behind).isEqualTo(calm));
+        }
+
+        private List<Long> resultsOfAnOldFirstRecord(boolean isDown) {
+            startOneWorker();
+            if (isDown) {
+                cluster.workers().forEach(worker -> worker.kill());
+            }
+            sendAll(keyIn(0, 0), 500);
+            grow();
+            sendAll(keyIn(1, 0), 100);
+            delete(keyIn(1, 0), 200);
+            restart(cluster.workers());
+            closeAll();
+            return counts();
         }
 
         @Test
