@@ -1,6 +1,6 @@
-# BT1. A broadcast row comes back when Kafka removes a tombstone that had other bytes or lay in another partition
+# BT1. A broadcast row comes back when Kafka removes a tombstone that had other bytes
 
-**Open.** If a broadcast row's tombstone has other key bytes or another partition, the row comes back for workers that start after Kafka has removed the tombstone. `status` reports `broadcast-row-lingers` beforehand, with the tombstone to send.
+**Open.** If a broadcast row's tombstone has other key bytes than the row, the row comes back for workers that start after Kafka has removed the tombstone. `status` reports `broadcast-row-lingers` beforehand, with the tombstone to send.
 
 Found while fixing [CL7](bug-CL7-deleted-broadcast-row-returns.md).
 

@@ -157,6 +157,32 @@ class BroadcastKeysTest extends StagedCounts {
     }
 
     @Test
+    void aRowFromBeforeAGrowthIsNotTrustedOnceItsTombstoneMayBeGoneUntilThatIsSentAgain() {
+        List<String> moved = IntStream.range(0, 30)
+                .mapToObj(number -> "1k" + number)
+                .filter(key -> scenario.partitionOf(key, 2) == 1)
+                .toList();
+        write(0, "1promo", null);
+        write(0, moved.getFirst(), "1gold");
+        cluster.kafka().grow(TABLE, 2);
+        write(1, moved.getFirst(), null);
+        moved.stream().skip(1).forEach(key -> write(1, key, "1any"));
+        pass(10);
+        cluster.kafka()
+                .partitions(TABLE)
+                .get(1)
+                .electCleanedReplica(world.timeline().wallMillis());
+        restart(cluster.workers());
+        send(moved.getFirst().substring(1), "event");
+        assertThat(ask()).containsExactly(4L);
+        assertThat(problems().toString()).contains("a tombstone for each deleted key");
+
+        write(1, moved.getFirst(), null);
+
+        assertThat(ask()).containsExactly(4L, 0L, 0L, 0L);
+    }
+
+    @Test
     void deletedRowsOfATableWithTwoPartitionsDoNotCountTowardsItsSize() {
         cluster.kafka().grow(TABLE, 2);
         pass(10);

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -8,6 +7,7 @@ import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +60,8 @@ class ErasureInputsTest {
             List<Long> calm = resultsOfAnOldFirstRecord(false);
             List<Long> behind = new ByDefault().resultsOfAnOldFirstRecord(true);
 
-            KnownBug.expectFailure("ER1", "[100L, 500L]", () -> assertThat(behind).isEqualTo(calm));
+            KnownBug.expectFailure(
+                    "ER1", "[100L, 500L]", () -> assertThat(behind).isEqualTo(calm));
         }
 
         private List<Long> resultsOfAnOldFirstRecord(boolean isDown) {

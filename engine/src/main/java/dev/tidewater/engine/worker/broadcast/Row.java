@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.JobFailure;
@@ -92,6 +93,10 @@ final class Row<K, V> {
     /** Whether Kafka's compaction takes the two for records of one key. */
     boolean isCompactedWith(Row<K, V> other) {
         return partition == other.partition && Arrays.equals(keyBytes, other.keyBytes);
+    }
+
+    int partitionBy(Partitioner partitioner, int partitions) {
+        return Keys.partition(partitioner, keyBytes, 0, keyBytes.length, partitions);
     }
 
     K key() {

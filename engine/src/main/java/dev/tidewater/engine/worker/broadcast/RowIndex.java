@@ -83,8 +83,12 @@ final class RowIndex<K, V> {
         return Optional.ofNullable(byKey.get(key)).map(KeyRecords::latest);
     }
 
+    Stream<KeyRecords<K, V>> keys() {
+        return byKey.values().stream();
+    }
+
     Stream<Row<K, V>> rows() {
-        return byKey.values().stream().map(KeyRecords::latest).filter(row -> !row.isTombstone());
+        return keys().map(KeyRecords::latest).filter(row -> !row.isTombstone());
     }
 
     /** See {@link KeyRecords#isObstacle}. */

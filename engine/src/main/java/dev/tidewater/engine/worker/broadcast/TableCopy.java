@@ -244,8 +244,18 @@ final class TableCopy<K, V> {
                 new Load(topic, index, offsets).start();
             } else {
                 refill.objectionTo(topic.id(), Arrays.stream(offsets).anyMatch(end -> end > 0), index.rowCount())
+                        .or(this::strandedRow)
                         .ifPresentOrElse(this::giveUp, this::publish);
             }
+        }
+
+        /** A load that follows the topic misses no later tombstone, so only its first end is checked. */
+        private Optional<String> strandedRow() {
+            return confirmedNanos == Long.MIN_VALUE
+                    ? new StrandedRows<>(
+                                    index, readers.size(), i -> readers.get(i).hasMetGaps())
+                            .objection()
+                    : Optional.empty();
         }
 
         private void publish() {

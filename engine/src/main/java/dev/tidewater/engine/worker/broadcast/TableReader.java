@@ -47,6 +47,7 @@ final class TableReader<K, V> {
     private final Owner<K, V> owner;
     private final Backoff backoff;
     private long offset;
+    private long recordsRead;
     private long heardMillis;
     private Optional<Problem> pendingSchema = Optional.empty();
 
@@ -66,6 +67,10 @@ final class TableReader<K, V> {
     /** The owner has had every record before this offset, and no other. */
     long offset() {
         return offset;
+    }
+
+    boolean hasMetGaps() {
+        return recordsRead < offset;
     }
 
     Optional<String> failure() {
@@ -99,6 +104,7 @@ final class TableReader<K, V> {
             case Result.Ok<Records>(Records records) -> {
                 backoff.succeeded();
                 heardMillis = ports.loop().wallMillis();
+                recordsRead += records.count();
                 passOn(records, 0);
             }
         }
