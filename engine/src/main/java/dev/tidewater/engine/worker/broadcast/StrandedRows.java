@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds rows that a growth has left in their keys' old partitions, and whose tombstones Kafka may have removed from the new ones. A table
@@ -18,8 +17,8 @@ record StrandedRows<K, V>(RowIndex<K, V> index, int partitions, IntPredicate has
         if (partitions == 1 || IntStream.range(0, partitions).noneMatch(hasGaps)) {
             return Optional.empty();
         }
-        List<Optional<String>> doubts = Stream.of(Partitioner.values())
-                .filter(partitioner -> partitioner != Partitioner.NONE && fits(partitioner))
+        List<Optional<String>> doubts = Partitioner.known().stream()
+                .filter(this::fits)
                 .map(this::doubtBy)
                 .toList();
         return doubts.isEmpty() || doubts.contains(Optional.<String>empty()) ? Optional.empty() : doubts.getFirst();
