@@ -201,7 +201,7 @@ class GrownTableTest {
             grow(7);
             startOneWorker();
 
-            assertThat(problems()).anyMatch(problem -> problem.contains("start it again"));
+            assertThat(problems()).anyMatch(problem -> problem.contains("It finishes those first"));
             assertThat(order(new Remedy.FollowInput(ROWS, List.of())).text()).contains("cannot follow");
         }
 
@@ -265,6 +265,10 @@ class GrownTableTest {
                 }
             });
             startOneWorker();
+            if (featureLevel == 0) {
+                // The load was planned at level 0, but a join runs only above it.
+                order(new Remedy.RaiseFeatureLevel(Optional.of(1)));
+            }
 
             assertThat(hasElected).isTrue();
             assertRowsAreRight();

@@ -174,6 +174,9 @@ public final class RangeProcessor {
         if (outputSchemas.areAwaited() || home.isBlocked() || awaitsTables()) {
             return false;
         }
+        if (workshop.stages().joins().awaitLevel()) {
+            return false;
+        }
         input.beginTurn();
         if (!input.isEmpty()) {
             InputBatch batch = input.headBatch();
@@ -262,7 +265,10 @@ public final class RangeProcessor {
         Optional<FutureRecord> future = unsealedFutureRecord();
         // Only restatements carry it. An earlier time is still true of a later offset.
         long unreadSinceMillis = home.unreadSinceMillis(offset);
-        if (sealed.source().unreadSinceMillis() == 0 && unreadSinceMillis != 0) {
+        // Nor may a row be committed before the place of its tombstone is.
+        boolean hasNewTombstones = home.pendingTombstones(offset).isPresent()
+                && !home.pendingTombstones(offset).equals(sealed.source().pendingTombstones());
+        if (hasNewTombstones || (sealed.source().unreadSinceMillis() == 0 && unreadSinceMillis != 0)) {
             workshop.committer().restateSoon();
         }
         if (offset == sealed.offset()
@@ -419,6 +425,9 @@ public final class RangeProcessor {
             return Optional.of(Wait.CALL);
         }
         if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
+            return Optional.of(Wait.TABLE);
+        }
+        if (workshop.stages().joins().awaitLevel() && !input.isEmpty()) {
             return Optional.of(Wait.TABLE);
         }
         if (window.awaited() != null) {
@@ -594,6 +603,12 @@ public final class RangeProcessor {
         return false;
     }
 
+    private boolean awaitSchema(UnknownSchemaException pending, CallSite site) {
+        window.onBlocked();
+        Verdicts.pendingAt(site, pending).ifPresent(problem -> blockage.block(site, problem, null));
+        return false;
+    }
+
     private boolean onMisplaced(InputBatch batch, int index) {
         Optional<Problem> objection = MissedCounts.objectionToRejecting(
                 workshop.inputs().layout(),
@@ -647,6 +662,10 @@ public final class RangeProcessor {
                 }
                 own.onFired(key, due.get());
                 held.ifPresent(_ -> accept(key, due.get()));
+            }
+            case Outcome.Failed(UnknownSchemaException unknown)
+            when unknown.isPending() -> {
+                return awaitSchema(unknown, siteOf(due.get()));
             }
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
