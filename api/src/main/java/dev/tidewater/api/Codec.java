@@ -38,6 +38,14 @@ public interface Codec<T> {
     }
 
     /**
+     * Whether an input's bytes name one of several schemas, so that one key comes in different bytes. A stage that reads such keys
+     * keeps no state, and a pipeline passes them through an internal topic first.
+     */
+    default boolean readsSeveralSchemas() {
+        return false;
+    }
+
+    /**
      * Names the layout of the bytes that it writes, with a version, as in {@code meter/2}. An upgrade is refused unless the
      * new codec reads every format that its state has been written in. The empty name is not checked.
      */

@@ -28,7 +28,7 @@ public record Output<K, V>(
     public Output {
         keyCodec = keyCodec.forKeys();
         if (kind != Kind.INTERNAL && keyCodec instanceof RemoteSchemaCodec<K> remote) {
-            keyCodec = remote.forOutput(topic, true);
+            keyCodec = remote.forOutput(topic, true).keepingPublishedKeys(kind == Kind.UPSERTS);
         }
         if (kind != Kind.INTERNAL && valueCodec instanceof RemoteSchemaCodec<V> remote) {
             valueCodec = remote.forOutput(topic, false);

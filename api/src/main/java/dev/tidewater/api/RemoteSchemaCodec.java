@@ -12,6 +12,20 @@ public interface RemoteSchemaCodec<T> extends Codec<T> {
     RemoteSchemaCodec<T> forOutput(String topic, boolean isKey);
 
     /**
+     * The codec for an output's keys, which gives each the bytes that earlier versions of the job gave it. Each call must return an equal codec.
+     *
+     * @param areUpserts whether a record must replace the earlier ones of its key
+     */
+    default RemoteSchemaCodec<T> keepingPublishedKeys(boolean areUpserts) {
+        return this;
+    }
+
+    @Override
+    default boolean readsSeveralSchemas() {
+        return true;
+    }
+
+    /**
      * Returns once {@link #encodeOutput} has all that it needs, and always does so from then on. A stage runs none of the job's
      * functions until then.
      *

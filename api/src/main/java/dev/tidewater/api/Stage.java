@@ -37,7 +37,8 @@ public final class Stage<K, V> {
         if (hasKeysWithSchemaIds() && (parts.onTimer != null || parts.view != null || !parts.states.isEmpty())) {
             throw new IllegalArgumentException("the keys of stage " + parts.name
                     + " hold a schema's id, so one key may come in different bytes. Emit to an internal topic, and"
-                    + " keep the state, the timers and the view in the next stage");
+                    + " keep the state, the timers and the view in the next stage. If it has stored"
+                    + " state under one named id, give it OneSchemaKeys.of(keyCodec, thatId)");
         }
     }
 
@@ -47,7 +48,7 @@ public final class Stage<K, V> {
     }
 
     private boolean hasKeysWithSchemaIds() {
-        return !parts.isInternal && parts.keyCodec instanceof RemoteSchemaCodec;
+        return !parts.isInternal && parts.keyCodec.readsSeveralSchemas();
     }
 
     public String name() {

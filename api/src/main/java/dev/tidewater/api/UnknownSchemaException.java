@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The record does not go to the dead letters, whatever the stage's {@link OnFailure} is. Its range waits, and the codec is asked
  * again every second or two, until it knows the schema or an operator has rejected that. Where nothing can wait, as in a read by key or an
- * import, this is a {@link BadRecordException} like any other. A codec must not throw it for a schema that it has once read.
+ * import, this is a {@link BadRecordException} like any other. A codec must not throw it for bytes that it has once read.
  */
 public final class UnknownSchemaException extends BadRecordException {
     private static final long serialVersionUID = 1L;

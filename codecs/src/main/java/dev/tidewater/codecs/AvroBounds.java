@@ -16,17 +16,19 @@ final class AvroBounds {
 
     private final BinaryDecoder in;
     private final int length;
+    private final HeapBudget heap;
     private long itemsLeft;
 
-    private AvroBounds(BinaryDecoder in, int length) {
+    private AvroBounds(BinaryDecoder in, int length, HeapBudget heap) {
+        this.heap = heap;
         this.in = in;
         this.length = length;
         this.itemsLeft = (long) length + SPARE_ITEMS;
     }
 
-    static void check(Schema schema, byte[] bytes, int offset, int length) throws IOException {
+    static void check(Schema schema, byte[] bytes, int offset, int length, HeapBudget heap) throws IOException {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
-        new AvroBounds(in, length).walk(schema, 0);
+        new AvroBounds(in, length, heap).walk(schema, 0);
         if (!in.isEnd()) {
             throw new IOException("stray bytes follow the value");
         }
@@ -36,6 +38,7 @@ final class AvroBounds {
         if (depth > MOST_DEPTH) {
             throw new IOException("it is nested more than " + MOST_DEPTH + " deep");
         }
+        heap.charge(heapBytesOf(schema.getType()));
         switch (schema.getType()) {
             case NULL -> {}
             case BOOLEAN -> in.skipFixed(1);
@@ -55,6 +58,16 @@ final class AvroBounds {
         }
     }
 
+    private static int heapBytesOf(Schema.Type type) {
+        return switch (type) {
+            case UNION -> 0;
+            case NULL, BOOLEAN -> HeapBudget.REFERENCE_BYTES;
+            case INT, LONG, FLOAT, DOUBLE, ENUM -> HeapBudget.NUMBER_BYTES;
+            case STRING, BYTES, FIXED -> HeapBudget.TEXT_BYTES;
+            case RECORD, ARRAY, MAP -> HeapBudget.OBJECT_BYTES;
+        };
+    }
+
     private void walkBlocks(boolean keyed, Schema item, int depth) throws IOException {
         for (long count = in.readArrayStart(); count > 0; count = in.arrayNext()) {
             itemsLeft -= count;
@@ -63,6 +76,7 @@ final class AvroBounds {
             }
             for (long i = 0; i < count; i++) {
                 if (keyed) {
+                    heap.charge(HeapBudget.OBJECT_BYTES);
                     skipSized();
                 }
                 walk(item, depth);

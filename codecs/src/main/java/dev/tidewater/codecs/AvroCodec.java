@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,6 +42,7 @@ public final class AvroCodec<T> implements Codec<T> {
     private final boolean sortsMaps;
     private final boolean acceptsLosses;
     private final Map<ByteBuffer, Version<T>> versions = new HashMap<>();
+    private final Map<ByteBuffer, RegistryFormat.Reader<T>> inputReaders = new HashMap<>();
 
     private AvroCodec(GenericData model, Schema schema, byte[] header, boolean sortsMaps, boolean acceptsLosses) {
         this.acceptsLosses = acceptsLosses;
@@ -49,7 +51,9 @@ public final class AvroCodec<T> implements Codec<T> {
         this.sortsMaps = sortsMaps;
         this.writer = sortsMaps ? AvroMaps.sortingWriter(model, schema) : plainWriter(model, schema);
         this.header = header;
-        accept(header, schema);
+        Version<T> own = versionOf(schema);
+        versions.put(ByteBuffer.wrap(header), own);
+        inputReaders.put(ByteBuffer.wrap(header), inputReaderOf(own));
     }
 
     public static AvroCodec<GenericRecord> of(Schema schema) {
@@ -87,7 +91,7 @@ public final class AvroCodec<T> implements Codec<T> {
     public SchemaRegistryCodec<T> in(SchemaRegistry registry) {
         AvroCodec<T> bare = new AvroCodec<>(model, schema, new byte[0], sortsMaps, acceptsLosses);
         return new SchemaRegistryCodec<>(
-                header.length == 0 ? fingerprinted() : this, new AvroInRegistry<>(bare, schema, model), registry);
+                header.length == 0 ? fingerprinted() : this, new AvroInRegistry<>(bare, schema), registry);
     }
 
     // Keeps stored keys with a map in them reachable. Off by default, since equal keys can then have different bytes.
@@ -98,9 +102,7 @@ public final class AvroCodec<T> implements Codec<T> {
      * with a map in them that such a release has stored.
      */
     public AvroCodec<T> withUnsortedMaps() {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, header, false, acceptsLosses);
-        codec.versions.putAll(versions);
-        return codec;
+        return withSettings(false, acceptsLosses);
     }
 
     // Lets stored values change as Avro resolves them. Off by default, since they change for good and in silence. Turn
@@ -110,9 +112,19 @@ public final class AvroCodec<T> implements Codec<T> {
     // was measured. See journal/bugs/bug-TK10-avro-resolutions.md.
     /** Lets an upgrade read stored values with a loss: a {@code long} as a {@code float}, or a removed symbol as its enum's default. */
     public AvroCodec<T> withLossyUpgrades() {
-        AvroCodec<T> codec = new AvroCodec<>(model, schema, header, sortsMaps, true);
+        return withSettings(sortsMaps, true);
+    }
+
+    private AvroCodec<T> withSettings(boolean sorts, boolean isLossy) {
+        AvroCodec<T> codec = new AvroCodec<>(model, schema, header, sorts, isLossy);
         codec.versions.putAll(versions);
+        codec.inputReaders.putAll(inputReaders);
         return codec;
+    }
+
+    @Override
+    public boolean readsSeveralSchemas() {
+        return versions.size() > 1;
     }
 
     @Override
@@ -166,7 +178,7 @@ public final class AvroCodec<T> implements Codec<T> {
         }
         byte[] bytes = out.toByteArray();
         try {
-            AvroBounds.check(schema, bytes, header.length, bytes.length - header.length);
+            AvroBounds.check(schema, bytes, header.length, bytes.length - header.length, HeapBudget.unlimited());
         } catch (IOException e) {
             throw bad("it could not be read again, since " + e.getMessage());
         }
@@ -176,23 +188,51 @@ public final class AvroCodec<T> implements Codec<T> {
 
     @Override
     public T decode(byte[] bytes, int offset, int length) {
-        int headerEnd = offset + Math.min(length, header.length);
-        Version<T> version = versions.get(ByteBuffer.wrap(bytes, offset, headerEnd - offset));
-        if (version == null) {
-            throw RegistryFraming.refusalOf(bytes, offset, length, versions.keySet());
+        Version<T> version = byHeader(versions, bytes, offset, length);
+        return decode(version, bytes, offset + header.length, length - header.length, HeapBudget.unlimited());
+    }
+
+    /** A record waits if its schema has a field in another unit than this one's. */
+    @Override
+    public T decodeInput(byte[] bytes, int offset, int length) {
+        return byHeader(inputReaders, bytes, offset, length)
+                .read(bytes, offset + header.length, length - header.length);
+    }
+
+    private <V> V byHeader(Map<ByteBuffer, V> known, byte[] bytes, int offset, int length) {
+        V found = known.get(ByteBuffer.wrap(bytes, offset, Math.min(length, header.length)));
+        if (found == null) {
+            throw RegistryFraming.refusalOf(bytes, offset, length, known.keySet());
         }
-        return decode(version, bytes, headerEnd, length - header.length);
+        return found;
     }
 
-    /** For bare bytes of another schema, which this one can resolve. */
-    RegistryFormat.Reader<T> readerOf(Schema written) {
-        Version<T> version = versionOf(written);
-        return (bytes, offset, length) -> decode(version, bytes, offset, length);
+    /**
+     * For an input's bare bytes, however their schema was found.
+     *
+     * @throws IllegalArgumentException if this schema cannot read them, or would give a wrong value
+     */
+    RegistryFormat.Reader<T> readerOf(Schema sent) {
+        Schema written = AvroRenames.undoneIn(sent, schema);
+        List<String> objections = incompatibilitiesWith(written).stream()
+                .map(each -> each.getType() + " (" + each.getMessage() + ")")
+                .toList();
+        if (!objections.isEmpty()) {
+            throw new IllegalArgumentException("Avro finds " + String.join(", ", objections));
+        }
+        AvroResolutions.misreading(written, schema, model).ifPresent(why -> {
+            throw new IllegalArgumentException(why);
+        });
+        return inputReaderOf(versionOf(written));
     }
 
-    private T decode(Version<T> version, byte[] bytes, int headerEnd, int bodyLength) {
+    private RegistryFormat.Reader<T> inputReaderOf(Version<T> version) {
+        return (bytes, offset, length) -> decode(version, bytes, offset, length, HeapBudget.ofAnInput());
+    }
+
+    private T decode(Version<T> version, byte[] bytes, int headerEnd, int bodyLength, HeapBudget heap) {
         try {
-            AvroBounds.check(version.schema(), bytes, headerEnd, bodyLength);
+            AvroBounds.check(version.schema(), bytes, headerEnd, bodyLength, heap);
         } catch (IOException | RuntimeException e) {
             throw bad(e.toString());
         }
@@ -209,14 +249,31 @@ public final class AvroCodec<T> implements Codec<T> {
     }
 
     private void accept(byte[] itsHeader, Schema written) {
-        SchemaCompatibility.SchemaCompatibilityResult result = SchemaCompatibility.checkReaderWriterCompatibility(
-                        schema, written)
-                .getResult();
-        if (!result.getIncompatibilities().isEmpty()) {
+        List<SchemaCompatibility.Incompatibility> objections = incompatibilitiesWith(written);
+        if (!objections.isEmpty()) {
             throw new IllegalArgumentException(
-                    schema.getFullName() + " cannot read what " + written + " wrote: " + result.getIncompatibilities());
+                    schema.getFullName() + " cannot read what " + written + " wrote: " + objections);
         }
-        versions.putIfAbsent(ByteBuffer.wrap(itsHeader), versionOf(written));
+        ByteBuffer name = ByteBuffer.wrap(itsHeader);
+        versions.putIfAbsent(name, versionOf(written));
+        try {
+            inputReaders.putIfAbsent(name, readerOf(written));
+        } catch (IllegalArgumentException e) {
+            // A fingerprint leaves units out. If two schemas share one, none of its records has a certain value.
+            String why = e.getMessage()
+                    + (inputReaders.containsKey(name)
+                            ? " (both have this header, so name only the one that is sent)"
+                            : "");
+            inputReaders.put(name, (bytes, offset, length) -> {
+                throw RegistryFraming.unreadable(itsHeader, why);
+            });
+        }
+    }
+
+    private List<SchemaCompatibility.Incompatibility> incompatibilitiesWith(Schema written) {
+        return SchemaCompatibility.checkReaderWriterCompatibility(schema, written)
+                .getResult()
+                .getIncompatibilities();
     }
 
     @SuppressWarnings("unchecked")

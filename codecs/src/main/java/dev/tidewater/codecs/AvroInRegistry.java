@@ -1,18 +1,15 @@
 package dev.tidewater.codecs;
 
 import dev.tidewater.api.Codec;
-import java.util.Collections;
-import java.util.IdentityHashMap;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.avro.AvroRuntimeException;
-import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
-import org.apache.avro.SchemaCompatibility;
-import org.apache.avro.generic.GenericData;
+import org.apache.avro.SchemaNormalization;
 
 /** Resolves a sender's schema against the job's, as Avro specifies. */
-record AvroInRegistry<T>(AvroCodec<T> bare, Schema own, GenericData model) implements RegistryFormat<T> {
+record AvroInRegistry<T>(AvroCodec<T> bare, Schema own) implements RegistryFormat<T> {
     @Override
     public SchemaRegistry.Type type() {
         return SchemaRegistry.Type.AVRO;
@@ -20,28 +17,15 @@ record AvroInRegistry<T>(AvroCodec<T> bare, Schema own, GenericData model) imple
 
     @Override
     public Reader<T> readerOf(SchemaText text) {
-        Schema written;
-        try {
-            // Other languages' clients register names and defaults that Java's would not.
-            Schema.Parser parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-            written = parse(text, parser, Collections.newSetFromMap(new IdentityHashMap<>()));
-        } catch (AvroRuntimeException e) {
-            throw new IllegalArgumentException("Avro cannot parse it: " + e.getMessage(), e);
-        }
-        List<String> objections =
-                SchemaCompatibility.checkReaderWriterCompatibility(own, written)
-                        .getResult()
-                        .getIncompatibilities()
-                        .stream()
-                        .map(each -> each.getType() + " (" + each.getMessage() + ")")
-                        .toList();
-        if (!objections.isEmpty()) {
-            throw new IllegalArgumentException("Avro finds " + String.join(", ", objections));
-        }
-        AvroResolutions.changeOfUnit(written, own, model).ifPresent(change -> {
-            throw new IllegalArgumentException(change);
-        });
-        return bare.readerOf(written);
+        return bare.readerOf(parse(text));
+    }
+
+    @Override
+    public Optional<byte[]> pathIn(SchemaText earlier) {
+        Schema theirs = parse(earlier);
+        boolean isSame = SchemaNormalization.toParsingForm(theirs).equals(SchemaNormalization.toParsingForm(own))
+                && AvroFields.describe(theirs).equals(AvroFields.describe(own));
+        return isSame ? Optional.of(path()) : Optional.empty();
     }
 
     @Override
@@ -54,9 +38,18 @@ record AvroInRegistry<T>(AvroCodec<T> bare, Schema own, GenericData model) imple
         return bare.encodeOutput(value);
     }
 
-    private static Schema parse(SchemaText text, Schema.Parser parser, Set<SchemaText> parsed) {
+    private static Schema parse(SchemaText text) {
+        try {
+            return parse(text, AvroResolutions.lenientParser(), new HashSet<>());
+        } catch (AvroRuntimeException e) {
+            throw new IllegalArgumentException("Avro cannot parse it: " + e.getMessage(), e);
+        }
+    }
+
+    /** Of two versions of one reference, Confluent's clients write with the first that they meet, depth first. */
+    private static Schema parse(SchemaText text, Schema.Parser parser, Set<String> parsed) {
         for (SchemaText reference : text.references()) {
-            if (parsed.add(reference)) {
+            if (parsed.add(reference.name())) {
                 parse(reference, parser, parsed);
             }
         }

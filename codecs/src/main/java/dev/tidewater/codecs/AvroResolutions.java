@@ -1,22 +1,17 @@
 package dev.tidewater.codecs;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Resolver;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
-import org.jspecify.annotations.Nullable;
 
 /** Avro calls two schemas compatible although the reader rounds a number, or takes a symbol that it lacks for its default. */
 final class AvroResolutions {
-    /** The properties that say what a number stands for. Kafka Connect names Debezium's units in the last. */
-    private static final List<String> UNITS = List.of("logicalType", "scale", "connect.name");
-
     private AvroResolutions() {}
 
     /** A field that the reader lacks does not count, since an upgrade asks for that by its name. */
@@ -24,25 +19,17 @@ final class AvroResolutions {
         return leavesOf(written, reader, model).stream().anyMatch(AvroResolutions::changesValues);
     }
 
-    /** Avro resolves by the underlying types alone, and so takes microseconds for milliseconds, or moves a decimal's point. */
-    static Optional<String> changeOfUnit(Schema written, Schema reader, GenericData model) {
-        return leavesOf(written, reader, model).stream()
-                .filter(leaf -> !(leaf instanceof Resolver.EnumAdjust))
-                .filter(leaf -> UNITS.stream().anyMatch(unit -> differ(leaf, unit)))
-                .map(leaf -> leaf.writer + " would be read as " + leaf.reader)
-                .findFirst();
+    /** Why an input of one schema would get a wrong value in the other, although Avro resolves them. */
+    static Optional<String> misreading(Schema written, Schema reader, GenericData model) {
+        Stream<String> ofUnits = leavesOf(written, reader, model).stream()
+                .filter(leaf -> !(leaf instanceof Resolver.EnumAdjust) && AvroUnits.differ(leaf.writer, leaf.reader))
+                .map(leaf -> leaf.writer + " would be read as " + leaf.reader);
+        return Stream.concat(ofUnits, AvroRenames.doubts(written, reader)).findFirst();
     }
 
-    private static boolean differ(Resolver.Action leaf, String property) {
-        Object written = unitOf(leaf.writer, property);
-        Object read = unitOf(leaf.reader, property);
-        return written != null && read != null && !written.equals(read);
-    }
-
-    private static @Nullable Object unitOf(Schema schema, String property) {
-        boolean isZeroByDefault = property.equals("scale") && "decimal".equals(schema.getProp("logicalType"));
-        Object unit = schema.getObjectProp(property);
-        return unit == null && isZeroByDefault ? Integer.valueOf(0) : unit;
+    /** Other languages' clients register names and defaults that Java's would not. */
+    static Schema.Parser lenientParser() {
+        return new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     }
 
     private static boolean changesValues(Resolver.Action leaf) {
@@ -52,29 +39,33 @@ final class AvroResolutions {
     }
 
     private static List<Resolver.Action> leavesOf(Schema written, Schema reader, GenericData model) {
-        List<Resolver.Action> leaves = new ArrayList<>();
-        addLeaves(
-                Resolver.resolve(Schema.applyAliases(written, reader), reader, model),
-                Collections.newSetFromMap(new IdentityHashMap<>()),
-                leaves);
-        return leaves;
+        return actionsOf(written, reader, model).stream()
+                .filter(action -> !(action instanceof Resolver.RecordAdjust)
+                        && within(action).isEmpty())
+                .toList();
     }
 
-    private static void addLeaves(Resolver.Action action, Set<Resolver.Action> seen, List<Resolver.Action> leaves) {
-        if (!seen.add(action) || action instanceof Resolver.Skip) {
-            return;
+    private static Set<Resolver.Action> actionsOf(Schema written, Schema reader, GenericData model) {
+        Set<Resolver.Action> actions = new LinkedHashSet<>();
+        add(Resolver.resolve(Schema.applyAliases(written, reader), reader, model), actions);
+        return actions;
+    }
+
+    private static void add(Resolver.Action action, Set<Resolver.Action> actions) {
+        if (!(action instanceof Resolver.Skip) && actions.add(action)) {
+            within(action).forEach(inner -> add(inner, actions));
         }
+    }
+
+    private static List<Resolver.Action> within(Resolver.Action action) {
         if (action instanceof Resolver.RecordAdjust record) {
-            Arrays.stream(record.fieldActions).forEach(field -> addLeaves(field, seen, leaves));
+            return List.of(record.fieldActions);
         } else if (action instanceof Resolver.WriterUnion union) {
-            Arrays.stream(union.actions).forEach(branch -> addLeaves(branch, seen, leaves));
+            return List.of(union.actions);
         } else if (action instanceof Resolver.ReaderUnion union) {
-            addLeaves(union.actualAction, seen, leaves);
-        } else if (action instanceof Resolver.Container container) {
-            addLeaves(container.elementAction, seen, leaves);
-        } else {
-            leaves.add(action);
+            return List.of(union.actualAction);
         }
+        return action instanceof Resolver.Container container ? List.of(container.elementAction) : List.of();
     }
 
     private static boolean isExact(Schema.Type from, Schema.Type to) {

@@ -24,6 +24,7 @@ import javax.net.ssl.SSLContext;
 /** A registry with the HTTP API of Confluent's. Its threads start with the first question, and end when there are no more. */
 public final class HttpSchemaRegistry extends SchemaRegistry {
     private static final int NO_SUCH_SUBJECT = 40401;
+    private static final int NO_SUCH_VERSION = 40402;
     private static final int NO_SUCH_SCHEMA = 40403;
     private static final int THREADS = 4;
     private static final int MOST_WAITING = 1024;
@@ -80,6 +81,25 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     }
 
     @Override
+    List<Integer> idsThatWouldPrecede(String subject, SchemaText schema) throws IOException {
+        List<Integer> ids = new ArrayList<>();
+        if (find(subject, bodyOf(schema, new HashMap<>())).isPresent()) {
+            return ids;
+        }
+        Optional<JsonNode> latest = versionOf(subject, "latest");
+        if (latest.isPresent()) {
+            ids.add(numberIn(latest.get(), "id"));
+            for (int version = numberIn(latest.get(), "version") - 1; version > 0; version--) {
+                Optional<JsonNode> earlier = versionOf(subject, Integer.toString(version));
+                if (earlier.isPresent()) {
+                    ids.add(numberIn(earlier.get(), "id"));
+                }
+            }
+        }
+        return ids;
+    }
+
+    @Override
     void execute(Runnable task) {
         threads.execute(task);
     }
@@ -99,15 +119,21 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
         }
         List<SchemaText> references = new ArrayList<>();
         String type = answer.path("schemaType").asText(Type.AVRO.name());
-        // Only Avro needs them to read a record.
-        if (type.equals(Type.AVRO.name())) {
+        // JSON names its own fields.
+        if (!type.equals(Type.JSON.name())) {
             for (JsonNode reference : answer.path("references")) {
-                String path =
-                        pathOf(reference.path("subject").asText()) + "/versions/" + numberIn(reference, "version");
+                String subject = reference.path("subject").asText();
+                // A topic's records outlast the versions that a sender has soft-deleted.
+                String version = numberIn(reference, "version") + "?deleted=true";
+                String path = subject + "/" + version;
                 SchemaText referred = fetched.get(path);
                 if (referred == null) {
-                    referred = schemaIn(
-                            requests.send(path, null), reference.path("name").asText(), fetched, depth + 1);
+                    Optional<JsonNode> found = versionOf(subject, version);
+                    if (found.isEmpty()) {
+                        // It is gone for good. A format that cannot do without it names the type that it lacks.
+                        continue;
+                    }
+                    referred = schemaIn(found.get(), reference.path("name").asText(subject), fetched, depth + 1);
                     fetched.put(path, referred);
                 }
                 references.add(referred);
@@ -122,6 +148,18 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
      * @param versions of the references so far, each of which has its name for a subject
      */
     private JsonNode register(String subject, SchemaText schema, Map<String, Integer> versions) throws IOException {
+        JsonNode body = bodyOf(schema, versions);
+        Optional<JsonNode> known = find(subject, body);
+        if (known.isPresent()) {
+            return known.get();
+        }
+        JsonNode added = requests.send(pathOf(subject) + "/versions", body);
+        // That answer has the id alone, and a reference needs its version.
+        return schema.name().isEmpty() ? added : requests.send(pathOf(subject), body);
+    }
+
+    /** Registers its references. */
+    private JsonNode bodyOf(SchemaText schema, Map<String, Integer> versions) throws IOException {
         ObjectNode body = JsonNodeFactory.instance.objectNode().put("schema", schema.text());
         if (!schema.type().equals(Type.AVRO.name())) {
             body.put("schemaType", schema.type());
@@ -136,13 +174,15 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
                 references.addObject().put("name", name).put("subject", name).put("version", versions.get(name));
             }
         }
-        Optional<JsonNode> known = requests.send(pathOf(subject), body, Set.of(NO_SUCH_SUBJECT, NO_SUCH_SCHEMA));
-        if (known.isPresent()) {
-            return known.get();
-        }
-        JsonNode added = requests.send(pathOf(subject) + "/versions", body);
-        // That answer has the id alone, and a reference needs its version.
-        return schema.name().isEmpty() ? added : requests.send(pathOf(subject), body);
+        return body;
+    }
+
+    private Optional<JsonNode> find(String subject, JsonNode body) throws IOException {
+        return requests.send(pathOf(subject), body, Set.of(NO_SUCH_SUBJECT, NO_SUCH_SCHEMA));
+    }
+
+    private Optional<JsonNode> versionOf(String subject, String version) throws IOException {
+        return requests.send(pathOf(subject) + "/versions/" + version, null, Set.of(NO_SUCH_SUBJECT, NO_SUCH_VERSION));
     }
 
     private static int numberIn(JsonNode answer, String field) throws IOException {

@@ -24,6 +24,7 @@ final class JsonNames extends FittingNumbers {
 
     private String[] texts = new String[16];
     private int[] depths = new int[texts.length];
+    private final HeapBudget heap = HeapBudget.ofAnInput();
     private int count;
     private int depth;
 
@@ -88,6 +89,12 @@ final class JsonNames extends FittingNumbers {
     @Override
     public @Nullable JsonToken nextToken() throws IOException {
         JsonToken token = super.nextToken();
+        if (token != null && !token.isStructEnd()) {
+            heap.charge(
+                    token.isStructStart()
+                            ? HeapBudget.OBJECT_BYTES
+                            : token.isNumeric() ? HeapBudget.NUMBER_BYTES : HeapBudget.TEXT_BYTES);
+        }
         if (token == JsonToken.START_OBJECT) {
             depth++;
         } else if (token == JsonToken.END_OBJECT) {

@@ -147,13 +147,27 @@ final class JsonObjects extends DelegatingDeserializer {
                 context.reportInputMismatch(this, "the primitive field '%s' is missing", name);
             }
         }
+        Optional<String> doubt = given.size() < properties(context).all().size()
+                ? MisplacedFields.doubt(
+                        object, unknownIn(object), properties(context).bySpelling(), given)
+                : Optional.empty();
+        if (doubt.isPresent()) {
+            // The record may be sound, so it is no dead letter.
+            context.reportBadDefinition(handledType(), doubt.get());
+        }
         return value;
+    }
+
+    private List<Name> unknownIn(JsonNames.OfObject object) {
+        return object.names().stream()
+                .filter(name -> bean().findProperty(name.text()) == null)
+                .filter(name -> !declared.takesAnyName() && !declared.ignored().contains(name.text()))
+                .toList();
     }
 
     /** Returns the properties that the object has. */
     private Set<String> checkNames(JsonNames.OfObject object, DeserializationContext context) throws IOException {
         Map<String, String> givenAs = new HashMap<>();
-        List<Name> unknown = new ArrayList<>();
         for (Name name : object.names()) {
             SettableBeanProperty property = bean().findProperty(name.text());
             if (property != null) {
@@ -167,11 +181,10 @@ final class JsonObjects extends DelegatingDeserializer {
                         bean().getValueType(),
                         "the input has '" + name.text() + "', but Jackson cannot see that field of "
                                 + handledType().getName() + "; make it public, give it a setter, or make it transient");
-            } else if (!declared.takesAnyName() && !declared.ignored().contains(name.text())) {
-                unknown.add(name);
             }
         }
         Set<String> given = givenAs.keySet();
+        List<Name> unknown = unknownIn(object);
         if (!unknown.isEmpty() && given.size() < properties(context).all().size()) {
             Optional<String> misplaced =
                     MisplacedFields.find(object, unknown, properties(context).bySpelling(), given);

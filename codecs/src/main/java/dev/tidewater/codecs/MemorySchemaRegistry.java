@@ -47,6 +47,17 @@ public final class MemorySchemaRegistry extends SchemaRegistry {
     }
 
     @Override
+    synchronized List<Integer> idsThatWouldPrecede(String subject, SchemaText schema) throws IOException {
+        requireUp();
+        Set<SchemaText> versions = subjects.getOrDefault(subject, Set.of());
+        List<Integer> ids = new ArrayList<>();
+        if (!versions.contains(schema)) {
+            versions.forEach(version -> ids.add(0, schemas.indexOf(version) + 1));
+        }
+        return ids;
+    }
+
+    @Override
     void execute(Runnable task) {
         task.run();
     }

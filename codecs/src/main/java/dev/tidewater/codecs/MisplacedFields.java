@@ -128,9 +128,28 @@ final class MisplacedFields {
         if (LIKELY_HOLDERS.contains(name)) {
             return likeness(inner) >= likeness(given) || !missed.stream().allMatch(MisplacedFields::isCommon);
         }
-        // Beside a customerId, a customer is what that id refers to.
-        boolean isReferredTo = given.stream().anyMatch(field -> letters(field).equals(name + "id"));
-        return !isReferredTo && likeness(inner) >= likeness(given);
+        return !isReferredTo(holder, given) && likeness(inner) >= likeness(given);
+    }
+
+    /** Beside a customerId, a customer is what that id refers to. */
+    private static boolean isReferredTo(Name holder, Set<String> given) {
+        return given.stream().anyMatch(field -> letters(field).equals(letters(holder.text()) + "id"));
+    }
+
+    /** Where {@link #find} found nothing: an object that may as well be an envelope as not, which only the job's author can tell. */
+    static Optional<String> doubt(
+            JsonNames.OfObject object, List<Name> unknown, Map<String, String> fields, Set<String> given) {
+        return unknown.stream()
+                .filter(holder -> !isMark(holder, object) && !isReferredTo(holder, given))
+                .flatMap(holder -> object.inside(holder).stream()
+                        .flatMap(List::stream)
+                        .map(name -> fields.get(letters(name)))
+                        .filter(field -> field != null && !isCommon(field) && !given.contains(field))
+                        .map(field ->
+                                ("the field '%1$s' is missing, but '%2$s' has one. If that is the value, give the type a field '%2$s'."
+                                                + " If not, give the type @JsonIgnoreProperties(\"%2$s\")")
+                                        .formatted(field, holder.text())))
+                .findFirst();
     }
 
     private static int likeness(Collection<String> fields) {

@@ -1,86 +1,134 @@
 package dev.tidewater.codecs;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.WrappersProto;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Iterator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.MatchResult;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Lists the messages of a Protobuf schema, which a registry gives as the text of a file or as its descriptor in Base64. */
+/** The messages of a Protobuf schema and its imports. A registry gives each as the text of a file or as its descriptor in Base64. */
 final class ProtoMessages {
     private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]++=*+");
 
-    /** Comments and strings come first, so that no brace in them counts. */
-    private static final Pattern TOKEN = Pattern.compile(
-            "//[^\\n]*+|(?s:/\\*.*?\\*/)|\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'|[\\w.]++|\\S");
+    /** @param fullName begins with a dot */
+    record Declared(String fullName, DescriptorProto message) {
+        Optional<FieldDescriptorProto> field(int number) {
+            return message.getFieldList().stream()
+                    .filter(field -> field.getNumber() == number)
+                    .findFirst();
+        }
+    }
 
-    private ProtoMessages() {}
+    private final Map<String, Declared> messages = new HashMap<>();
+    private final Set<String> enums = new HashSet<>();
+    private final String text;
+    private final String scope;
 
-    /** Their names within the package, by their indexes. */
-    static Map<List<Integer>, String> in(String schema) {
+    ProtoMessages(SchemaText schema) {
+        this.text = schema.text();
+        add(WrappersProto.getDescriptor().toProto());
+        addImports(schema, new HashSet<>());
+        this.scope = add(parse(text, true));
+    }
+
+    /**
+     * The names of the file's own messages within its package, by their indexes.
+     *
+     * @param countsImplied whether the maps and groups in a text take up an index, as they do in a descriptor
+     */
+    Map<List<Integer>, String> byIndexes(boolean countsImplied) {
         Map<List<Integer>, String> names = new LinkedHashMap<>();
-        add(BASE64.matcher(schema).matches() ? ofDescriptor(schema) : ofText(schema), List.of(), "", names);
+        list(parse(text, countsImplied).getMessageTypeList(), List.of(), "", names);
         return names;
     }
 
-    private static void add(
-            List<DescriptorProto> messages, List<Integer> outer, String prefix, Map<List<Integer>, String> names) {
-        for (int i = 0; i < messages.size(); i++) {
-            List<Integer> indexes = new ArrayList<>(outer);
-            indexes.add(i);
-            String name = prefix + messages.get(i).getName();
-            names.put(indexes, name);
-            add(messages.get(i).getNestedTypeList(), indexes, name + ".", names);
+    /** @param name one of {@link #byIndexes} */
+    Declared named(String name) {
+        return Objects.requireNonNull(messages.get(scope + "." + name));
+    }
+
+    /** Empty if it is declared in a file that the registry did not give. */
+    Optional<FieldDescriptor.Type> typeOf(FieldDescriptorProto field, Declared owner) {
+        if (field.hasType()) {
+            return Optional.of(FieldDescriptor.Type.valueOf(field.getType()));
+        }
+        return resolve(field, owner)
+                .map(name -> enums.contains(name) ? FieldDescriptor.Type.ENUM : FieldDescriptor.Type.MESSAGE);
+    }
+
+    Optional<Declared> messageOf(FieldDescriptorProto field, Declared owner) {
+        return resolve(field, owner).map(messages::get);
+    }
+
+    private Optional<String> resolve(FieldDescriptorProto field, Declared owner) {
+        String name = field.getTypeName();
+        for (int end = owner.fullName().length();
+                end >= 0;
+                end = owner.fullName().lastIndexOf('.', end - 1)) {
+            String full = name.startsWith(".") ? name : owner.fullName().substring(0, end) + "." + name;
+            if (messages.containsKey(full) || enums.contains(full)) {
+                return Optional.of(full);
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void addImports(SchemaText schema, Set<String> added) {
+        for (SchemaText imported : schema.references()) {
+            if (added.add(imported.name())) {
+                addImports(imported, added);
+                add(parse(imported.text(), true));
+            }
         }
     }
 
-    private static List<DescriptorProto> ofDescriptor(String base64) {
+    /** Returns the scope of its messages. */
+    private String add(FileDescriptorProto file) {
+        String itsScope = file.getPackage().isEmpty() ? "" : "." + file.getPackage();
+        file.getEnumTypeList().forEach(each -> enums.add(itsScope + "." + each.getName()));
+        file.getMessageTypeList().forEach(each -> add(each, itsScope));
+        return itsScope;
+    }
+
+    private void add(DescriptorProto message, String outer) {
+        String name = outer + "." + message.getName();
+        messages.put(name, new Declared(name, message));
+        message.getEnumTypeList().forEach(each -> enums.add(name + "." + each.getName()));
+        message.getNestedTypeList().forEach(each -> add(each, name));
+    }
+
+    private static void list(
+            List<DescriptorProto> siblings, List<Integer> outer, String prefix, Map<List<Integer>, String> names) {
+        for (int i = 0; i < siblings.size(); i++) {
+            DescriptorProto message = siblings.get(i);
+            if (!message.getOptions().getMapEntry()) {
+                List<Integer> indexes = new ArrayList<>(outer);
+                indexes.add(i);
+                names.put(indexes, prefix + message.getName());
+                list(message.getNestedTypeList(), indexes, prefix + message.getName() + ".", names);
+            }
+        }
+    }
+
+    private static FileDescriptorProto parse(String schema, boolean addsImplied) {
         try {
-            return FileDescriptorProto.parseFrom(Base64.getDecoder().decode(base64))
-                    .getMessageTypeList();
+            return BASE64.matcher(schema).matches()
+                    ? FileDescriptorProto.parseFrom(Base64.getDecoder().decode(schema))
+                    : ProtoText.parse(schema, addsImplied);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalArgumentException("it is no Protobuf file: " + e.getMessage(), e);
         }
-    }
-
-    private static List<DescriptorProto> ofText(String text) {
-        return messagesUntilBrace(TOKEN.matcher(text)
-                .results()
-                .map(MatchResult::group)
-                .filter(token -> !token.startsWith("//") && !token.startsWith("/*"))
-                .iterator());
-    }
-
-    /** They have their names and their nested messages only. */
-    private static List<DescriptorProto> messagesUntilBrace(Iterator<String> tokens) {
-        List<DescriptorProto> messages = new ArrayList<>();
-        List<String> statement = new ArrayList<>();
-        while (tokens.hasNext()) {
-            String token = tokens.next();
-            if (token.equals("}")) {
-                break;
-            } else if (token.equals("{")) {
-                List<DescriptorProto> nested = messagesUntilBrace(tokens);
-                int keyword = statement.size() - 2;
-                if (keyword >= 0 && statement.get(keyword).equals("message")) {
-                    messages.add(DescriptorProto.newBuilder()
-                            .setName(statement.get(keyword + 1))
-                            .addAllNestedType(nested)
-                            .build());
-                }
-                statement.clear();
-            } else if (token.equals(";")) {
-                statement.clear();
-            } else {
-                statement.add(token);
-            }
-        }
-        return messages;
     }
 }

@@ -6,7 +6,11 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Protobuf message, with nothing around it. Needs {@code protobuf-java} or {@code protobuf-javalite}. Only the first has
@@ -18,15 +22,44 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     /** The parser refuses what is nested more than 100 deep, and each level takes two bytes. */
     private static final int FEWEST_BYTES_TOO_DEEP = 200;
 
-    private final Parser<T> parser;
+    /** An operator names a record by this many of its first bytes at most. */
+    private static final int MOST_HEADER_BYTES = 64;
 
-    private ProtobufCodec(Parser<T> parser) {
+    /** What a key's fields mean if the job's message lacks them. The bytes cannot tell, so until a job has chosen, such a record waits. */
+    public enum UnknownKeyFields {
+        /** Keys that differ in them are different keys, and match none that the job builds. */
+        KEPT,
+        /** Keys that differ only in them are one key. State that is stored under a key with such fields is no longer found. */
+        DROPPED
+    }
+
+    private final Parser<T> parser;
+    private final @Nullable UnknownKeyFields unknownKeyFields;
+    private final Map<Integer, ProtobufResolution.Field> ownFields;
+    private final boolean isForKeys;
+    private final ProtobufCodec<T> forKeys;
+
+    private ProtobufCodec(Parser<T> parser, @Nullable UnknownKeyFields unknownKeyFields, boolean isForKeys) {
         this.parser = parser;
+        this.unknownKeyFields = unknownKeyFields;
+        this.ownFields = HAS_DESCRIPTORS ? ProtobufResolution.ofItsOwn(empty()) : Map.of();
+        this.isForKeys = isForKeys;
+        this.forKeys = isForKeys ? this : new ProtobufCodec<>(parser, unknownKeyFields, true);
     }
 
     /** As in {@code ProtobufCodec.of(Order.parser())}. */
     public static <T extends MessageLite> ProtobufCodec<T> of(Parser<T> parser) {
-        return new ProtobufCodec<>(parser);
+        return new ProtobufCodec<>(parser, null, false);
+    }
+
+    /** It has no effect on values, which keep their unknown fields, or with {@code protobuf-javalite}, which does not show them. */
+    public ProtobufCodec<T> withUnknownKeyFields(UnknownKeyFields choice) {
+        return new ProtobufCodec<>(parser, choice, isForKeys);
+    }
+
+    @Override
+    public Codec<T> forKeys() {
+        return forKeys;
     }
 
     /**
@@ -65,8 +98,9 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
 
     /** Half a surrogate pair makes a bad record. Protobuf writes a question mark for it, which would make one key of two. */
     @Override
-    public byte[] encode(T value) {
-        byte[] bytes = encodeOutput(value);
+    public byte[] encode(T given) {
+        T value = canonical(given);
+        byte[] bytes = write(value);
         if (hasQuestionMark(bytes) && !(HAS_DESCRIPTORS && ProtobufFields.hasOnlyWholeText(value))) {
             if (!decode(bytes, 0, bytes.length).equals(value)) {
                 throw new BadRecordException("a string has half a surrogate pair, which Protobuf cannot hold");
@@ -77,6 +111,10 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
 
     @Override
     public byte[] encodeOutput(T value) {
+        return write(unknownKeyFields == null ? value : canonical(value));
+    }
+
+    private byte[] write(T value) {
         byte[] bytes = new byte[value.getSerializedSize()];
         CodedOutputStream out = CodedOutputStream.newInstance(bytes);
         // Otherwise a map is written in the order in which it was filled, and equal keys could differ in their bytes.
@@ -101,9 +139,50 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
             }
             return value;
         } catch (InvalidProtocolBufferException e) {
-            throw new BadRecordException("not the expected Protobuf message: " + e.getMessage()
-                    + RegistryFraming.hintFor(bytes, offset, length));
+            throw bad(e, bytes, offset, length);
         }
+    }
+
+    /** Refuses a number that does not fit its field. */
+    @Override
+    public T decodeInput(byte[] bytes, int offset, int length) {
+        try {
+            return decodeInput(ownFields, bytes, offset, length);
+        } catch (MisreadException e) {
+            throw bad(e, bytes, offset, length);
+        }
+    }
+
+    /** @throws MisreadException if the job's message would hold another value than the sender's */
+    T decodeInput(Map<Integer, ProtobufResolution.Field> fields, byte[] bytes, int offset, int length) {
+        if (HAS_DESCRIPTORS) {
+            try {
+                ProtobufInputs.check(fields, bytes, offset, length);
+            } catch (IOException e) {
+                throw bad(e, bytes, offset, length);
+            }
+        }
+        return canonical(decode(bytes, offset, length));
+    }
+
+    T canonical(T value) {
+        if (!isForKeys
+                || !HAS_DESCRIPTORS
+                || unknownKeyFields == UnknownKeyFields.KEPT
+                || !ProtobufFields.hasUnknown(value)) {
+            return value;
+        } else if (unknownKeyFields == UnknownKeyFields.DROPPED) {
+            return ProtobufFields.withoutUnknown(value);
+        }
+        throw new UnknownSchemaException(
+                Arrays.copyOf(value.toByteArray(), Math.min(value.getSerializedSize(), MOST_HEADER_BYTES)),
+                "A key has a field that the job's message lacks. Upgrade the job with withUnknownKeyFields(...) on the key's"
+                        + " ProtobufCodec: KEPT if that field tells keys apart or stored keys have it, and otherwise DROPPED");
+    }
+
+    private static BadRecordException bad(Exception why, byte[] bytes, int offset, int length) {
+        return new BadRecordException("not the expected Protobuf message: " + why.getMessage()
+                + RegistryFraming.hintFor(bytes, offset, length));
     }
 
     private static boolean hasQuestionMark(byte[] bytes) {

@@ -5,6 +5,8 @@ import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnknownFieldSet;
@@ -55,6 +57,27 @@ final class ProtobufFields {
             } else if (message.hasField(field)) {
                 requireDeclaredTypes(message.getField(field));
             }
+        }
+    }
+
+    static boolean hasUnknown(Object value) {
+        if (value instanceof Message message) {
+            Descriptor type = message.getDescriptorForType();
+            return message.getUnknownFields().asMap().keySet().stream()
+                            .anyMatch(
+                                    number -> type.findFieldByNumber(number) == null && !type.isExtensionNumber(number))
+                    || message.getAllFields().values().stream().anyMatch(ProtobufFields::hasUnknown);
+        }
+        return value instanceof List<?> elements && elements.stream().anyMatch(ProtobufFields::hasUnknown);
+    }
+
+    @SuppressWarnings("unchecked") // A message's own parser gives its type.
+    static <T extends MessageLite> T withoutUnknown(T value) {
+        try {
+            return (T) DiscardUnknownFieldsParser.wrap(((Message) value).getParserForType())
+                    .parseFrom(value.toByteArray());
+        } catch (InvalidProtocolBufferException e) {
+            throw new BadRecordException("a key cannot be read again: " + e.getMessage());
         }
     }
 

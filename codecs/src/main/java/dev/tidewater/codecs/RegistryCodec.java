@@ -92,7 +92,16 @@ public final class RegistryCodec<T> implements Codec<T> {
     @Override
     public T decodeInput(byte[] bytes, int offset, int length) {
         int framing = framingBytes(bytes, offset, length);
-        return body.decodeInput(bytes, offset + framing, length - framing);
+        try {
+            return body.decodeInput(bytes, offset + framing, length - framing);
+        } catch (UnknownSchemaException e) {
+            throw RegistryFraming.underItsId(e, bytes, offset);
+        }
+    }
+
+    @Override
+    public boolean readsSeveralSchemas() {
+        return ids.size() > 1;
     }
 
     @Override

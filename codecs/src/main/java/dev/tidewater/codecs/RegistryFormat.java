@@ -1,6 +1,7 @@
 package dev.tidewater.codecs;
 
 import dev.tidewater.api.Codec;
+import java.util.Optional;
 
 /** What Avro, Protobuf and JSON each put behind a schema's id. */
 interface RegistryFormat<T> {
@@ -17,8 +18,25 @@ interface RegistryFormat<T> {
      */
     Reader<T> readerOf(SchemaText written);
 
+    /** A value that has been read, as the job's codec would give it, which for a key is its {@link Codec#forKeys}. */
+    default T canonical(T value, Codec<T> stored) {
+        return value;
+    }
+
     /** The schema to register. */
     SchemaText schema();
+
+    /** What comes between the id of {@link #schema} and a value. */
+    default byte[] path() {
+        return new byte[0];
+    }
+
+    /**
+     * As {@link #path}, for another schema. Empty unless that describes the same values in the same bytes.
+     *
+     * @throws IllegalArgumentException if it cannot be parsed
+     */
+    Optional<byte[]> pathIn(SchemaText earlier);
 
     /** @param stored the job's codec, or for a key its {@link Codec#forKeys} */
     byte[] write(T value, Codec<T> stored);

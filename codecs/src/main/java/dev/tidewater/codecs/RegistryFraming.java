@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 final class RegistryFraming {
     static final int HEADER_BYTES = 1 + Integer.BYTES;
 
+    private static final int MOST_REASON_CHARS = 1000;
+
     private RegistryFraming() {}
 
     static byte[] headerOf(int id) {
@@ -46,6 +48,22 @@ final class RegistryFraming {
                 && header[0] == usual[0]
                 && (header.length != HEADER_BYTES || ByteBuffer.wrap(header).getInt(1) > 0);
         return mayBeNew ? new UnknownSchemaException(header, known) : noSchemaIn(header);
+    }
+
+    /** For a record whose schema is known, and does not suit the job's type. */
+    static UnknownSchemaException unreadable(byte[] header, String why) {
+        return new UnknownSchemaException(
+                header,
+                "The job cannot read that schema, since %s. Upgrade it to a type that can"
+                        .formatted(why.substring(0, Math.min(why.length(), MOST_REASON_CHARS))));
+    }
+
+    /** The codec of a record's body has not seen its id, by which an operator knows the schema. */
+    static UnknownSchemaException underItsId(UnknownSchemaException ofBody, byte[] bytes, int offset) {
+        return ofBody.reason()
+                .filter(any -> !ofBody.isPending())
+                .map(why -> new UnknownSchemaException(Arrays.copyOfRange(bytes, offset, offset + HEADER_BYTES), why))
+                .orElse(ofBody);
     }
 
     private static BadRecordException noSchemaIn(byte[] header) {

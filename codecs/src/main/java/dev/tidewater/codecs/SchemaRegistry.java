@@ -1,6 +1,7 @@
 package dev.tidewater.codecs;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -35,6 +36,9 @@ public abstract sealed class SchemaRegistry permits HttpSchemaRegistry, MemorySc
 
     /** Blocks, and registers the schema if the subject lacks it. */
     abstract int idOf(String subject, SchemaText schema) throws IOException;
+
+    /** Blocks. The ids of a subject's versions, newest first, or none if it has this schema already. */
+    abstract List<Integer> idsThatWouldPrecede(String subject, SchemaText schema) throws IOException;
 
     /** Runs a task that calls those, without making the caller wait for a network. */
     abstract void execute(Runnable task);

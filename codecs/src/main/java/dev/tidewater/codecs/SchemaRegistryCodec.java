@@ -17,16 +17,15 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     /** Garbage may show a new id in every record. */
     private static final int MOST_UNANSWERED = 1024;
 
-    private static final int MOST_REASON_CHARS = 1000;
-
     /** Declarations are compared by their codecs, so each is made once. */
-    private record Variant(Codec<?> stored, @Nullable String subject, boolean isChosen) {}
+    private record Variant(Codec<?> stored, @Nullable String subject, boolean isChosen, OutputIds ids) {}
 
     private final Codec<T> stored;
     private final RegistryFormat<T> format;
     private final SchemaRegistry registry;
     private final @Nullable String subject;
     private final boolean isSubjectChosen;
+    private final OutputIds ids;
 
     /** The header of what it writes. Null unless it has a subject. */
     private final @Nullable RegistryLookup<byte[]> header;
@@ -41,23 +40,27 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.registry = registry;
         this.subject = null;
         this.isSubjectChosen = false;
+        this.ids = OutputIds.OF_THE_SCHEMA;
         this.header = null;
         this.readers = new ConcurrentHashMap<>();
         this.variants = new ConcurrentHashMap<>();
-        variants.put(new Variant(stored, null, false), this);
+        variants.put(new Variant(stored, null, false, ids), this);
     }
 
     private SchemaRegistryCodec(
-            SchemaRegistryCodec<T> origin, Codec<T> stored, @Nullable String subject, boolean isSubjectChosen) {
+            SchemaRegistryCodec<T> origin,
+            Codec<T> stored,
+            @Nullable String subject,
+            boolean isSubjectChosen,
+            OutputIds ids) {
         this.stored = stored;
         this.format = origin.format;
         this.registry = origin.registry;
         this.subject = subject;
         this.isSubjectChosen = isSubjectChosen;
-        this.header = subject == null
-                ? null
-                : new RegistryLookup<>(
-                        registry, () -> RegistryFraming.headerOf(registry.idOf(subject, format.schema())));
+        this.ids = ids;
+        this.header =
+                subject == null ? null : new RegistryLookup<>(registry, () -> ids.prefixOf(format, subject, registry));
         this.readers = origin.readers;
         this.variants = origin.variants;
     }
@@ -67,17 +70,27 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         if (name.isBlank()) {
             throw new IllegalArgumentException("a subject needs a name");
         }
-        return variant(stored, name, true);
+        return variant(stored, name, true, ids);
     }
 
     @Override
     public SchemaRegistryCodec<T> forOutput(String topic, boolean isKey) {
-        return isSubjectChosen ? this : variant(stored, topic + (isKey ? "-key" : "-value"), false);
+        String itsSubject = isSubjectChosen ? subject : topic + (isKey ? "-key" : "-value");
+        return variant(stored, itsSubject, isSubjectChosen, OutputIds.OF_THE_SCHEMA);
+    }
+
+    @Override
+    public SchemaRegistryCodec<T> keepingPublishedKeys(boolean areUpserts) {
+        return variant(
+                stored,
+                subject,
+                isSubjectChosen,
+                areUpserts && !isSubjectChosen ? OutputIds.KEPT : OutputIds.KEPT_IF_POSSIBLE);
     }
 
     @Override
     public Codec<T> forKeys() {
-        return variant(stored.forKeys(), subject, isSubjectChosen);
+        return variant(stored.forKeys(), subject, isSubjectChosen, ids);
     }
 
     @Override
@@ -92,8 +105,16 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
 
     @Override
     public T decodeInput(byte[] bytes, int offset, int length) {
-        return readerOf(RegistryFraming.idOf(bytes, offset, length))
-                .read(bytes, offset + RegistryFraming.HEADER_BYTES, length - RegistryFraming.HEADER_BYTES);
+        RegistryFormat.Reader<T> reader = readerOf(RegistryFraming.idOf(bytes, offset, length));
+        try {
+            T value = reader.read(bytes, offset + RegistryFraming.HEADER_BYTES, length - RegistryFraming.HEADER_BYTES);
+            return format.canonical(value, stored);
+        } catch (UnknownSchemaException e) {
+            throw RegistryFraming.underItsId(e, bytes, offset);
+        } catch (MisreadException e) {
+            throw RegistryFraming.unreadable(
+                    RegistryFraming.headerOf(RegistryFraming.idOf(bytes, offset, length)), e.why());
+        }
     }
 
     @Override
@@ -131,10 +152,11 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         return stored.describeValues();
     }
 
-    private SchemaRegistryCodec<T> variant(Codec<T> itsStored, @Nullable String itsSubject, boolean isChosen) {
+    private SchemaRegistryCodec<T> variant(
+            Codec<T> itsStored, @Nullable String itsSubject, boolean isChosen, OutputIds itsIds) {
         return variants.computeIfAbsent(
-                new Variant(itsStored, itsSubject, isChosen),
-                any -> new SchemaRegistryCodec<>(this, itsStored, itsSubject, isChosen));
+                new Variant(itsStored, itsSubject, isChosen, itsIds),
+                any -> new SchemaRegistryCodec<>(this, itsStored, itsSubject, isChosen, itsIds));
     }
 
     private byte[] header() {
@@ -167,11 +189,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
             }
             return format.readerOf(written);
         } catch (IllegalArgumentException e) {
-            String why = String.valueOf(e.getMessage());
-            throw new UnknownSchemaException(
-                    named,
-                    "The job cannot read that schema, since %s. Upgrade it to a type that can"
-                            .formatted(why.substring(0, Math.min(why.length(), MOST_REASON_CHARS))));
+            throw RegistryFraming.unreadable(named, String.valueOf(e.getMessage()));
         }
     }
 }

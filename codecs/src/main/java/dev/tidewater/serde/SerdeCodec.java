@@ -3,15 +3,20 @@ package dev.tidewater.serde;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.net.http.HttpTimeoutException;
+import java.nio.channels.ClosedChannelException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.errors.AuthenticationException;
@@ -35,9 +40,17 @@ public final class SerdeCodec<T> implements Codec<T> {
             UnknownHostException.class,
             HttpTimeoutException.class,
             SSLException.class,
+            InterruptedIOException.class,
+            ClosedChannelException.class,
+            TimeoutException.class,
+            InterruptedException.class,
             RetriableException.class,
             AuthenticationException.class,
             AuthorizationException.class);
+
+    /** Parsers throw an {@link IOException} for bad bytes too, so it counts only from a package with one of these in its name. */
+    private static final Pattern NETWORK_CODE = Pattern.compile(
+            "(^|\\.)(http|httpclient|okhttp3?|netty|jetty|vertx|grpc)\\.|^(java|javax|sun)\\.net\\.|^sun\\.nio\\.ch\\.");
 
     /** What the clients of Confluent's and Apicurio's registries throw for an HTTP error. */
     private static final String REGISTRY_ERROR = "RestClientException";
@@ -129,11 +142,22 @@ public final class SerdeCodec<T> implements Codec<T> {
         return new BadRecordException(deserializer.getClass().getSimpleName() + " " + what);
     }
 
+    /** Only the frames within the serde count, since a server's thread may be the caller. */
+    private static boolean isOfANetwork(Throwable cause) {
+        Stream<String> throwers = Stream.of(cause.getStackTrace())
+                .map(StackTraceElement::getClassName)
+                .takeWhile(name -> !name.equals(SerdeCodec.class.getName()));
+        return cause instanceof IOException
+                && Stream.concat(Stream.of(cause.getClass().getName()), throwers)
+                        .anyMatch(NETWORK_CODE.asPredicate());
+    }
+
     private static Optional<RuntimeException> outageIn(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .limit(MOST_CAUSES)
                 .filter(cause -> OUTAGES.stream().anyMatch(type -> type.isInstance(cause))
-                        || cause.getClass().getSimpleName().equals(REGISTRY_ERROR))
+                        || cause.getClass().getSimpleName().equals(REGISTRY_ERROR)
+                        || isOfANetwork(cause))
                 .findFirst()
                 .map(cause -> UnknownSchemaException.pending("the serde failed with " + cause));
     }

@@ -131,6 +131,33 @@ class HttpSchemaRegistryTest {
     }
 
     @Test
+    void aSoftDeletedReferenceIsFollowedAndTheFirstOfTwoVersionsCounts() {
+        answers.put("/schemas/ids/7", """
+                200 {'schema':'{\\'type\\':\\'record\\',\\'name\\':\\'Site\\',\\'fields\\':[{\\'name\\':\\'code\\',\\'type\\':\\'Code\\'}]}',
+                     'references':[{'name':'Code','subject':'code','version':1},{'name':'Code','subject':'code','version':2}]}""");
+        for (int version : List.of(1, 2)) {
+            answers.put(
+                    "/subjects/code/versions/" + version + "?deleted=true",
+                    "200 {'schema':'{\\'type\\':\\'fixed\\',\\'name\\':\\'Code\\',\\'size\\':" + version + "}'}");
+        }
+        SchemaRegistryCodec<GenericRecord> sites =
+                AvroCodec.of(SchemaBuilder.record("Site").fields().endRecord()).in(SchemaRegistry.at(url));
+
+        assertThat(patiently().until(() -> read(sites), value -> true)).hasToString("{}");
+    }
+
+    @Test
+    void aSubjectsVersionsAreListedNewestFirst() throws IOException {
+        answers.put("/subjects/k", "404 {'error_code':40403}");
+        answers.put("/subjects/k/versions/latest", "200 {'id':9,'version':3}");
+        answers.put("/subjects/k/versions/2", "404 {'error_code':40402}");
+        answers.put("/subjects/k/versions/1", "200 {'id':4,'version':1}");
+
+        assertThat(SchemaRegistry.at(url).idsThatWouldPrecede("k", new SchemaText(SchemaRegistry.Type.JSON, "{}")))
+                .containsExactly(9, 4);
+    }
+
+    @Test
     void aSchemaIsRegisteredOnlyIfItsSubjectLacksIt() throws IOException {
         answers.put("/subjects/money.proto", "200 {'id':3,'version':2}");
         answers.put("/subjects/bills-value", "404 {'error_code':40401}");
@@ -181,7 +208,7 @@ class HttpSchemaRegistryTest {
         requests.add(exchange.getRequestMethod() + " " + path + " " + sent.replace('"', '\''));
         authorization = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
         mayAnswer.join();
-        String answer = answers.getOrDefault(path, "500 {}");
+        String answer = answers.getOrDefault(exchange.getRequestURI().toString(), answers.getOrDefault(path, "500 {}"));
         byte[] body = answer.substring(4).replace('\'', '"').getBytes(UTF_8);
         exchange.sendResponseHeaders(Integer.parseInt(answer.substring(0, 3)), body.length);
         exchange.getResponseBody().write(body);

@@ -61,12 +61,32 @@ class MisplacedFieldsTest {
                 "{'customerId':'c','customer_id':'old'}",
                 "{'customerId':'c','customer':{'id':'c','units':9}}",
                 "{'customerId':'c','device':{'id':'d'},'data':{'id':1}}",
-                "{'id':'e','customerId':'c','previous':{'units':9}}",
                 "{'id':'e','note':'{not JSON','more':['{}']}",
                 "{'customerId':'c','payload':{'size':9},'schema':2}"
             })
     void anOptionalFieldMayBeMissingBesideUnknownOnes(String json) {
         assertThat(read(Usage.class, json).units()).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"usage", "previous"})
+    void anObjectThatMayBeAnEnvelopeStopsTheJobUntilItsAuthorHasSaid(String holder) {
+        @JsonIgnoreProperties("previous")
+        record Told(String id, String customerId, Long units, Usage usage) {}
+        String json = "{'id':'e','customerId':'c','" + holder + "':{'units':9}}";
+
+        assertThatThrownBy(() -> read(Usage.class, json))
+                .isInstanceOf(IllegalStateException.class)
+                .hasMessageContaining("@JsonIgnoreProperties(\"" + holder);
+        assertThat(read(Told.class, json))
+                .isEqualTo(new Told("e", "c", null, holder.equals("usage") ? new Usage(null, null, 9L, null) : null));
+    }
+
+    @Test
+    void anInputOfTooManyValuesIsABadRecord() {
+        assertThatThrownBy(() -> read(Usage.class, "{'more':[" + "{},".repeat(3_000_000) + "{}]}"))
+                .isInstanceOf(BadRecordException.class)
+                .hasMessageContaining("of heap");
     }
 
     @Test

@@ -1,10 +1,14 @@
 package dev.tidewater.codecs;
 
+import static dev.tidewater.codecs.InputChecks.assertBad;
+import static dev.tidewater.codecs.InputChecks.assertWaits;
+import static dev.tidewater.codecs.InputChecks.framed;
+import static dev.tidewater.codecs.InputChecks.read;
+import static dev.tidewater.codecs.InputChecks.record;
 import static dev.tidewater.codecs.SchemaRegistry.Type.AVRO;
 import static dev.tidewater.codecs.SchemaRegistry.Type.JSON;
 import static dev.tidewater.codecs.SchemaRegistry.Type.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,11 +21,8 @@ import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.UnknownFieldSet;
-import dev.tidewater.api.BadRecordException;
-import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Output;
-import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -212,33 +213,6 @@ class SchemaRegistryCodecTest {
                         .setUnknownFields(UnknownFieldSet.getDefaultInstance())
                         .build()
                 : value;
-    }
-
-    private static void assertWaits(Codec<?> codec, byte[] record, String cause) {
-        assertThatThrownBy(() -> read(codec, record))
-                .isInstanceOfSatisfying(
-                        UnknownSchemaException.class,
-                        e -> assertThat(e.isPending()).isFalse())
-                .hasMessageContaining(cause);
-    }
-
-    private static void assertBad(Codec<?> codec, byte[] record, String cause) {
-        assertThatThrownBy(() -> read(codec, record))
-                .isExactlyInstanceOf(BadRecordException.class)
-                .hasMessageContaining(cause);
-    }
-
-    private static <T> T read(Codec<T> codec, byte[] record) {
-        return codec.decodeInput(RegistryFraming.concat(new byte[3], record), 3, record.length);
-    }
-
-    private static byte[] framed(int id, String hex) {
-        return RegistryFraming.concat(
-                RegistryFraming.headerOf(id), HexFormat.of().parseHex(hex));
-    }
-
-    private static String record(String fields) {
-        return ("{'type':'record','name':'Usage','fields':[" + fields + "]}").replace('\'', '"');
     }
 
     private static DynamicMessage protobufUsage() {

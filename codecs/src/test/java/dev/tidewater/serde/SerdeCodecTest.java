@@ -3,12 +3,21 @@ package dev.tidewater.serde;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.UnknownSchemaException;
 import java.io.EOFException;
+import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.serialization.Serdes;
 import org.junit.jupiter.api.Test;
@@ -49,6 +58,33 @@ class SerdeCodecTest {
                         UnknownSchemaException.class,
                         e -> assertThat(e.isPending()).isTrue());
         assertThatThrownBy(() -> cutOff.encode(1L)).isInstanceOf(UnknownSchemaException.class);
+    }
+
+    @Test
+    void aRecordWaitsIfItsRegistryClosesTheConnection() throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", HttpExchange::close);
+        server.start();
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("http://localhost:" + server.getAddress().getPort()))
+                .build();
+        Codec<String> asking = SerdeCodec.of(
+                Serdes.serdeFrom(Serdes.String().serializer(), (topic, bytes) -> {
+                    try {
+                        return HttpClient.newHttpClient()
+                                .send(request, HttpResponse.BodyHandlers.ofString())
+                                .body();
+                    } catch (IOException | InterruptedException e) {
+                        throw new SerializationException(e);
+                    }
+                }),
+                "names");
+
+        try {
+            assertThatThrownBy(() -> asking.decode(new byte[1], 0, 1)).isInstanceOf(UnknownSchemaException.class);
+        } finally {
+            server.stop(0);
+        }
     }
 
     @Test

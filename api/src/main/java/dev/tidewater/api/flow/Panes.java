@@ -6,6 +6,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.RecordFormat;
 import java.util.List;
@@ -87,6 +88,9 @@ final class Panes<V, A> implements Combiner<V, A> {
             A earlier = open(cells, start, context);
             cells.put(start, earlier == null ? later : merged(earlier, later));
         } catch (BadRecordException e) {
+            if (e instanceof UnknownSchemaException unknown && unknown.isPending()) {
+                throw e;
+            }
             throw new IllegalStateException(
                     "operator " + name + " refused to merge several records (" + e.getMessage()
                             + "), which are too late to be dead letters; check records before keyBy(...)",

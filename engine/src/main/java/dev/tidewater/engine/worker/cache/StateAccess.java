@@ -9,6 +9,7 @@ import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.ListWalks;
@@ -337,7 +338,10 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    static IllegalStateException unsuited(BadRecordException refusal) {
+    static RuntimeException unsuited(BadRecordException refusal) {
+        if (refusal instanceof UnknownSchemaException unknown && unknown.isPending()) {
+            return refusal;
+        }
         return new IllegalStateException("stored state does not suit its codec: " + refusal.getMessage(), refusal);
     }
 

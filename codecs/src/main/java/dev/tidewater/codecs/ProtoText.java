@@ -1,0 +1,121 @@
+package dev.tidewater.codecs;
+
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads the messages and fields of a {@code .proto} file that a registry has accepted. {@code protobuf-java} has no parser for that. */
+final class ProtoText {
+    /** Comments and strings come first, so that no brace in them counts. */
+    private static final Pattern TOKEN = Pattern.compile(
+            "//[^\\n]*+|(?s:/\\*.*?\\*/)|\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'|[\\w.]++|[^\\s\\uFEFF]");
+
+    private static final String NUMBER = " = (?<number>\\d\\w*)( \\[.*)?";
+    private static final Pattern FIELD =
+            Pattern.compile("((?<label>optional|required|repeated) )?(?!option )(?<type>\\S+) (?<name>\\w+)" + NUMBER);
+    private static final Pattern MAP = Pattern.compile("map < (?<key>\\w+) , (?<type>\\S+) > (?<name>\\w+)" + NUMBER);
+    private static final Pattern SCALAR = Pattern.compile("([su]?int|s?fixed)(32|64)|double|float|bool|string|bytes");
+
+    private final FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder();
+    private final Iterator<String> tokens;
+    private final boolean addsImplied;
+
+    private ProtoText(String text, boolean addsImplied) {
+        this.addsImplied = addsImplied;
+        this.tokens = TOKEN.matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .filter(token -> !token.startsWith("//") && !token.startsWith("/*"))
+                .iterator();
+    }
+
+    /** @param addsImplied whether a map's entry and a group are nested messages, as {@code protoc} makes them */
+    static FileDescriptorProto parse(String text, boolean addsImplied) {
+        ProtoText parser = new ProtoText(text, addsImplied);
+        DescriptorProto.Builder top = DescriptorProto.newBuilder();
+        parser.readBlock(top);
+        return parser.file
+                .addAllMessageType(top.getNestedTypeList())
+                .addAllEnumType(top.getEnumTypeList())
+                .build();
+    }
+
+    private void readBlock(DescriptorProto.Builder message) {
+        List<String> statement = new ArrayList<>();
+        while (tokens.hasNext()) {
+            String token = tokens.next();
+            if (token.equals("}")) {
+                return;
+            } else if (token.equals("{") && statement.lastIndexOf("[") > statement.lastIndexOf("]")) {
+                // The value of a field's option.
+                readBlock(DescriptorProto.newBuilder());
+            } else if (token.equals("{")) {
+                readBlock(ownerOfBlock(statement, message));
+                statement.clear();
+            } else if (token.equals(";")) {
+                add(String.join(" ", statement), message);
+                statement.clear();
+            } else {
+                statement.add(token);
+            }
+        }
+    }
+
+    private DescriptorProto.Builder ownerOfBlock(List<String> head, DescriptorProto.Builder outer) {
+        String keyword = head.size() < 2 ? "" : head.get(head.size() - 2);
+        Matcher group = FIELD.matcher(String.join(" ", head));
+        if (keyword.equals("message")) {
+            return outer.addNestedTypeBuilder().setName(head.get(head.size() - 1));
+        } else if (keyword.equals("oneof")) {
+            return outer;
+        } else if (keyword.equals("enum")) {
+            outer.addEnumTypeBuilder().setName(head.get(head.size() - 1));
+        } else if (addsImplied && group.matches()) {
+            String name = group.group("name");
+            outer.addField(fieldOf(group, name).setType(FieldDescriptorProto.Type.TYPE_GROUP));
+            return outer.addNestedTypeBuilder().setName(name);
+        }
+        return DescriptorProto.newBuilder();
+    }
+
+    private void add(String statement, DescriptorProto.Builder message) {
+        Matcher field = FIELD.matcher(statement);
+        Matcher map = MAP.matcher(statement);
+        if (field.matches()) {
+            boolean isRepeated = "repeated".equals(field.group("label"));
+            message.addField(fieldOf(field, field.group("type"))
+                    .setLabel(isRepeated ? Label.LABEL_REPEATED : Label.LABEL_OPTIONAL));
+        } else if (addsImplied && map.matches()) {
+            String entry = map.group("name") + " entry";
+            message.addField(fieldOf(map, entry).setLabel(Label.LABEL_REPEATED));
+            message.addNestedTypeBuilder()
+                    .setName(entry)
+                    .addField(fieldOf("key", 1, map.group("key")))
+                    .addField(fieldOf("value", 2, map.group("type")))
+                    .getOptionsBuilder()
+                    .setMapEntry(true);
+        } else if (statement.startsWith("package ")) {
+            file.setPackage(statement.substring("package ".length()));
+        }
+    }
+
+    private static FieldDescriptorProto.Builder fieldOf(Matcher declared, String type) {
+        return fieldOf(declared.group("name"), Integer.decode(declared.group("number")), type);
+    }
+
+    private static FieldDescriptorProto.Builder fieldOf(String name, int number, String type) {
+        FieldDescriptorProto.Builder field =
+                FieldDescriptorProto.newBuilder().setName(name).setNumber(number);
+        return SCALAR.matcher(type).matches()
+                ? field.setType(FieldDescriptorProto.Type.valueOf("TYPE_" + type.toUpperCase(Locale.ROOT)))
+                : field.setTypeName(type);
+    }
+}

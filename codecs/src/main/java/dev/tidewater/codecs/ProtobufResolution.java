@@ -1,0 +1,97 @@
+package dev.tidewater.codecs;
+
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageLite;
+import dev.tidewater.codecs.ProtoMessages.Declared;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs each field of the job's message with the sender's of that number. Where that is not known, it is taken to be the job's. */
+final class ProtobufResolution {
+    /**
+     * @param isDeclared whether the sender's schema gives its type
+     * @param within the fields of the job's message in it, by their numbers
+     */
+    record Field(
+            FieldDescriptor read,
+            FieldDescriptor.Type written,
+            boolean isDeclared,
+            boolean isWrittenRepeated,
+            Map<Integer, Field> within) {}
+
+    private record Pair(Descriptor read, Optional<String> written) {}
+
+    private final ProtoMessages sender;
+    private final Map<Pair, Map<Integer, Field>> resolved = new HashMap<>();
+    private final Map<Integer, Field> fields;
+    private boolean isIdentity = true;
+    private @Nullable String renumbering;
+
+    ProtobufResolution(Descriptor read, ProtoMessages sender, Optional<Declared> written) {
+        this.sender = sender;
+        this.fields = resolve(read, written);
+    }
+
+    /** For bytes with no schema. A message of the lite runtime has no fields to tell of. */
+    static Map<Integer, Field> ofItsOwn(MessageLite empty) {
+        ProtoMessages none = new ProtoMessages(new SchemaText(SchemaRegistry.Type.PROTOBUF, ""));
+        return empty instanceof Message message
+                ? new ProtobufResolution(message.getDescriptorForType(), none, Optional.empty()).fields()
+                : Map.of();
+    }
+
+    /** @throws IllegalArgumentException if the sender has given one of the job's fields another number */
+    Map<Integer, Field> fields() {
+        if (renumbering != null) {
+            throw new IllegalArgumentException(renumbering);
+        }
+        return fields;
+    }
+
+    /** Whether both have the same numbers with the same types, at every depth. */
+    boolean isIdentity() {
+        return isIdentity && renumbering == null;
+    }
+
+    private Map<Integer, Field> resolve(Descriptor read, Optional<Declared> written) {
+        Map<Integer, Field> byNumber = new HashMap<>();
+        Map<Integer, Field> begun = resolved.putIfAbsent(new Pair(read, written.map(Declared::fullName)), byNumber);
+        if (begun != null) {
+            return begun;
+        }
+        for (FieldDescriptor field : read.getFields()) {
+            Optional<FieldDescriptorProto> theirs = written.flatMap(owner -> owner.field(field.getNumber()));
+            Optional<FieldDescriptor.Type> declared = theirs.flatMap(it -> sender.typeOf(it, written.get()));
+            FieldDescriptor.Type type = declared.orElse(field.getType());
+            boolean isRepeated = theirs.map(it -> it.getLabel() == FieldDescriptorProto.Label.LABEL_REPEATED)
+                    .orElse(field.isRepeated());
+            Map<Integer, Field> within = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+                    ? resolve(field.getMessageType(), theirs.flatMap(it -> sender.messageOf(it, written.get())))
+                    : Map.of();
+            byNumber.put(field.getNumber(), new Field(field, type, declared.isPresent(), isRepeated, within));
+            if (written.isPresent()) {
+                isIdentity &= theirs.isPresent() && type == field.getType() && isRepeated == field.isRepeated();
+                // A sender may keep a field as 'old_amount' beside a new 'amount'.
+                if (theirs.filter(it -> it.getName().contains(field.getName())).isEmpty()) {
+                    noteRenumbering(field, written.get());
+                }
+            }
+        }
+        written.ifPresent(owner -> isIdentity &= owner.message().getFieldCount() == byNumber.size());
+        return byNumber;
+    }
+
+    private void noteRenumbering(FieldDescriptor field, Declared written) {
+        for (FieldDescriptorProto other : written.message().getFieldList()) {
+            if (other.getName().equals(field.getName())) {
+                renumbering = "its field %s has the number %d, and the job's has %d"
+                        .formatted(field.getFullName(), other.getNumber(), field.getNumber());
+            }
+        }
+    }
+}

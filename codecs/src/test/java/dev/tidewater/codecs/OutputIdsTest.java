@@ -1,0 +1,76 @@
+package dev.tidewater.codecs;
+
+import static dev.tidewater.codecs.InputChecks.framed;
+import static dev.tidewater.codecs.InputChecks.record;
+import static dev.tidewater.codecs.SchemaRegistry.Type.AVRO;
+import static dev.tidewater.codecs.SchemaRegistry.Type.PROTOBUF;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.Duration;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.UnknownSchemaException;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.junit.jupiter.api.Test;
+
+class OutputIdsTest {
+    record Id(long id) {}
+
+    record Renamed(long id) {}
+
+    record Wider(long id, long region) {}
+
+    private final MemorySchemaRegistry registry = SchemaRegistry.inMemory();
+
+    @Test
+    void aProtobufKeyKeepsItsIdAndItsPlaceWhenItsFileChanges() {
+        int id = registry.register(
+                "accounts-key",
+                PROTOBUF,
+                "message Account {} message Duration { int64 seconds = 1; int32 nanos = 2; }");
+
+        assertThat(published(
+                        ProtobufCodec.of(Duration.parser()).in(registry),
+                        Duration.newBuilder().setSeconds(7).build()))
+                .isEqualTo(framed(id, "02020807"));
+    }
+
+    @Test
+    void anAvroKeyKeepsItsIdWhenItsDocChanges() {
+        int id = registry.register("accounts-key", AVRO, record("{'name':'id','type':'long'}"));
+        Schema now = new Schema.Parser().parse(record("{'name':'id','type':'long','doc':'new'}"));
+
+        assertThat(published(
+                        AvroCodec.of(now).in(registry),
+                        new GenericRecordBuilder(now).set("id", 1L).build()))
+                .isEqualTo(framed(id, "02"));
+    }
+
+    @Test
+    void aJsonKeyKeepsItsIdWhenItsClassIsRenamed() {
+        byte[] before = published(JsonCodec.of(Id.class).in(registry), new Id(1));
+
+        assertThat(published(JsonCodec.of(Renamed.class).in(registry), new Renamed(1)))
+                .isEqualTo(before);
+    }
+
+    @Test
+    void upsertsUnderAnotherKeyWaitUntilTheJobNamesTheSubject() {
+        published(JsonCodec.of(Id.class).in(registry), new Id(1));
+        SchemaRegistryCodec<Wider> wider = JsonCodec.of(Wider.class).in(registry);
+
+        assertThatThrownBy(() -> published(wider, new Wider(1, 2)))
+                .isInstanceOf(UnknownSchemaException.class)
+                .hasMessageContaining("withSubject(\"accounts-key\")");
+        assertThat(registry.schemasOf("accounts-key")).hasSize(1);
+        assertThat(published(wider.withSubject("accounts-key"), new Wider(1, 2)))
+                .startsWith(framed(2, ""));
+    }
+
+    private static <K> byte[] published(Codec<K> keys, K key) {
+        return Output.upserts("accounts", keys, Codecs.STRING).keyCodec().encodeOutput(key);
+    }
+}

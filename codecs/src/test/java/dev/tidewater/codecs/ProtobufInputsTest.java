@@ -1,0 +1,116 @@
+package dev.tidewater.codecs;
+
+import static dev.tidewater.codecs.InputChecks.assertBad;
+import static dev.tidewater.codecs.InputChecks.assertWaits;
+import static dev.tidewater.codecs.InputChecks.framed;
+import static dev.tidewater.codecs.InputChecks.read;
+import static dev.tidewater.codecs.SchemaRegistry.Type.PROTOBUF;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.DescriptorProtos.DescriptorProto.ReservedRange;
+import com.google.protobuf.Duration;
+import com.google.protobuf.Struct;
+import com.google.protobuf.Value;
+import dev.tidewater.api.Codec;
+import dev.tidewater.codecs.ProtobufCodec.UnknownKeyFields;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The job's message is {@code Duration}: {@code int64 seconds = 1; int32 nanos = 2}. */
+class ProtobufInputsTest {
+    private static final Duration SEVEN = Duration.newBuilder().setSeconds(7).build();
+
+    private final MemorySchemaRegistry registry = SchemaRegistry.inMemory();
+    private final ProtobufCodec<Duration> bare = ProtobufCodec.of(Duration.parser());
+    private final Codec<Duration> codec = bare.in(registry);
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int64 nanos = 2;            | 1080e497d012           | the int64 in
+            uint32 nanos = 2;           | 10ffffffff0f           | the uint32 in
+            uint64 seconds = 1;         | 08ffffffffffffffffff01 | the uint64 in
+            sint64 seconds = 1;         | 080e                   | the sint64 in
+            oneof o { sint64 s = 0x1 [(a) = { b: 1 }]; } | 080e  | the sint64 in
+            repeated int64 seconds = 1; | 08010807               | the repeated int64 in
+            repeated int64 seconds = 1; | 0a020107               | the repeated int64 in
+            int32 nanos = 1;            | 0807                   | has the number 1
+            """)
+    void aValueThatWouldChangeWaits(String fields, String hex, String cause) {
+        assertWaits(codec, sent(fields, hex), cause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "int32 seconds = 1;",
+        "uint64 renamed = 1;",
+        "int64 seconds = 1; string nanos = 2;",
+        "repeated int64 seconds = 1;"
+    })
+    void oneThatFitsIsRead(String fields) {
+        assertThat(read(codec, sent(fields, "0807"))).isEqualTo(SEVEN);
+    }
+
+    @Test
+    void theEntriesOfAMapAreCheckedToo() {
+        int id = registry.register(
+                "s",
+                PROTOBUF,
+                "package p; message Struct { map<string, .p.V> fields = 1; } message V { fixed64 n = 2; }");
+        Struct struct = Struct.newBuilder()
+                .putFields("k", Value.newBuilder().setNumberValue(1).build())
+                .build();
+
+        assertWaits(
+                ProtobufCodec.of(Struct.parser()).in(registry),
+                framed(id, "00" + HexFormat.of().formatHex(struct.toByteArray())),
+                "the fixed64 in");
+    }
+
+    @Test
+    void withNoSchemaANumberThatDoesNotFitIsABadRecord() {
+        assertBad(bare, HexFormat.of().parseHex("1080e497d012"), "the job's int32");
+    }
+
+    @Test
+    void soAreTooManyUnknownFields() {
+        assertBad(bare, HexFormat.of().parseHex("1b1c2324".repeat(500_000)), "of heap");
+    }
+
+    @Test
+    void indexesThatClientsCountInTwoWaysWaitUntilTheJobNamesThem() {
+        Codec<?> ranges = ProtobufCodec.of(ReservedRange.parser());
+        Codec<?> found = ProtobufCodec.of(ReservedRange.parser()).in(registry);
+        int id = registry.register(
+                "s",
+                PROTOBUF,
+                "message DescriptorProto { map<string, string> m = 1; message Other {} message ReservedRange {} }");
+
+        assertWaits(found, framed(id, "040002"), "RegistryCodec.protobuf");
+        assertBad(found, framed(id, "040000"), "DescriptorProto.Other");
+        assertThat(read(found, framed(id, "040004"))).isEqualTo(ReservedRange.getDefaultInstance());
+        assertThat(read(RegistryCodec.protobuf(ranges, List.of(0, 1), id), framed(id, "040002")))
+                .isEqualTo(ReservedRange.getDefaultInstance());
+    }
+
+    @Test
+    void aKeyWithAnUnknownFieldWaitsUntilTheJobHasChosen() {
+        byte[] key = sent("int64 seconds = 1; int32 zone = 3;", "08071801");
+        Codec<Duration> kept =
+                bare.withUnknownKeyFields(UnknownKeyFields.KEPT).in(registry).forKeys();
+        Codec<Duration> dropped =
+                bare.withUnknownKeyFields(UnknownKeyFields.DROPPED).in(registry).forKeys();
+
+        assertWaits(codec.forKeys(), key, "header 0000000001");
+        assertWaits(RegistryCodec.protobuf(bare, 1).forKeys(), key, "withUnknownKeyFields");
+        assertThat(kept.encode(read(kept, key))).asHexString().isEqualTo("08071801");
+        assertThat(read(dropped, key)).isEqualTo(SEVEN);
+        assertThat(dropped.encode(read(codec, key))).isEqualTo(SEVEN.toByteArray());
+    }
+
+    private byte[] sent(String fields, String hex) {
+        return framed(registry.register("s", PROTOBUF, "message Duration { " + fields + " }"), "00" + hex);
+    }
+}
