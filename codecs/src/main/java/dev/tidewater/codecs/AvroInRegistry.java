@@ -34,6 +34,11 @@ record AvroInRegistry<T>(AvroCodec<T> bare, Schema own) implements RegistryForma
     }
 
     @Override
+    public SchemaText essence() {
+        return new SchemaText(type(), SchemaRemarks.removedFrom(own.toString()).toString());
+    }
+
+    @Override
     public byte[] write(T value, Codec<T> stored) {
         return bare.encodeOutput(value);
     }

@@ -81,11 +81,22 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     }
 
     @Override
-    List<Integer> idsThatWouldPrecede(String subject, SchemaText schema) throws IOException {
-        List<Integer> ids = new ArrayList<>();
-        if (find(subject, bodyOf(schema, new HashMap<>())).isPresent()) {
-            return ids;
+    boolean has(String subject, SchemaText schema) throws IOException {
+        return find(subject, bodyOf(schema, new HashMap<>())).isPresent();
+    }
+
+    @Override
+    Optional<List<Integer>> idsOf(String subject) {
+        try {
+            return Optional.of(listIds(subject));
+        } catch (IOException refusedOrDown) {
+            // The caller's next question tells which.
+            return Optional.empty();
         }
+    }
+
+    private List<Integer> listIds(String subject) throws IOException {
+        List<Integer> ids = new ArrayList<>();
         Optional<JsonNode> latest = versionOf(subject, "latest");
         if (latest.isPresent()) {
             ids.add(numberIn(latest.get(), "id"));
@@ -128,7 +139,7 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
                 String path = subject + "/" + version;
                 SchemaText referred = fetched.get(path);
                 if (referred == null) {
-                    Optional<JsonNode> found = versionOf(subject, version);
+                    Optional<JsonNode> found = referenceOf(type, subject, version);
                     if (found.isEmpty()) {
                         // It is gone for good. A format that cannot do without it names the type that it lacks.
                         continue;
@@ -179,6 +190,18 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
 
     private Optional<JsonNode> find(String subject, JsonNode body) throws IOException {
         return requests.send(pathOf(subject), body, Set.of(NO_SUCH_SUBJECT, NO_SUCH_SCHEMA));
+    }
+
+    /** A Protobuf record can be read without its imports, which only add to the checks of its types. */
+    private Optional<JsonNode> referenceOf(String type, String subject, String version) throws IOException {
+        try {
+            return versionOf(subject, version);
+        } catch (RegistryRequests.ForbiddenException e) {
+            if (type.equals(Type.PROTOBUF.name())) {
+                return Optional.empty();
+            }
+            throw e;
+        }
     }
 
     private Optional<JsonNode> versionOf(String subject, String version) throws IOException {

@@ -47,14 +47,16 @@ public final class MemorySchemaRegistry extends SchemaRegistry {
     }
 
     @Override
-    synchronized List<Integer> idsThatWouldPrecede(String subject, SchemaText schema) throws IOException {
+    synchronized boolean has(String subject, SchemaText schema) throws IOException {
         requireUp();
-        Set<SchemaText> versions = subjects.getOrDefault(subject, Set.of());
+        return subjects.getOrDefault(subject, Set.of()).contains(schema);
+    }
+
+    @Override
+    synchronized Optional<List<Integer>> idsOf(String subject) {
         List<Integer> ids = new ArrayList<>();
-        if (!versions.contains(schema)) {
-            versions.forEach(version -> ids.add(0, schemas.indexOf(version) + 1));
-        }
-        return ids;
+        subjects.getOrDefault(subject, Set.of()).forEach(version -> ids.add(0, schemas.indexOf(version) + 1));
+        return Optional.of(ids);
     }
 
     @Override

@@ -17,10 +17,28 @@ enum OutputIds {
     /** The same, and the output waits if the key has changed. */
     KEPT;
 
+    private static final int LISTINGS = 3;
+
     /** What stands before each key or value. Blocks. */
     byte[] prefixOf(RegistryFormat<?> format, String subject, SchemaRegistry registry) throws IOException {
-        List<Integer> earlierIds =
-                this == OF_THE_SCHEMA ? List.of() : registry.idsThatWouldPrecede(subject, format.schema());
+        for (int attempt = 0; attempt < LISTINGS; attempt++) {
+            if (this == OF_THE_SCHEMA || registry.has(subject, format.schema())) {
+                return registered(format.schema(), format.path(), subject, registry);
+            } else if (registry.has(subject, format.essence())) {
+                break;
+            }
+            Optional<List<Integer>> earlierIds = registry.idsOf(subject);
+            if (earlierIds.isPresent()) {
+                return after(earlierIds.get(), format, subject, registry);
+            }
+        }
+        // The registry answers, but shows no versions. A later job finds this schema without them.
+        SchemaText essence = format.essence();
+        return registered(essence, format.pathIn(essence).orElseThrow(), subject, registry);
+    }
+
+    private byte[] after(List<Integer> earlierIds, RegistryFormat<?> format, String subject, SchemaRegistry registry)
+            throws IOException {
         for (int id : earlierIds) {
             Optional<byte[]> path = registry.schemaOf(id)
                     .filter(earlier -> earlier.type().equals(format.type().name()))
@@ -35,6 +53,11 @@ enum OutputIds {
                                     + " Put the key's type back, or write to a new topic. If that is meant, add withSubject(\"%s\") to the key's codec")
                             .formatted(subject, subject));
         }
-        return RegistryFraming.concat(RegistryFraming.headerOf(registry.idOf(subject, format.schema())), format.path());
+        return registered(format.schema(), format.path(), subject, registry);
+    }
+
+    private static byte[] registered(SchemaText schema, byte[] path, String subject, SchemaRegistry registry)
+            throws IOException {
+        return RegistryFraming.concat(RegistryFraming.headerOf(registry.idOf(subject, schema)), path);
     }
 }

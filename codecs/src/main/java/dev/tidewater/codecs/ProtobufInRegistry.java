@@ -2,7 +2,6 @@ package dev.tidewater.codecs;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
-import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import dev.tidewater.api.BadRecordException;
@@ -10,7 +9,6 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,9 +19,6 @@ import org.jspecify.annotations.Nullable;
  * when a sender adds a message, so the job's is found by its name, without the package.
  */
 final class ProtobufInRegistry<T extends MessageLite> implements RegistryFormat<T> {
-    /** Registries have these already. */
-    private static final String BUILT_IN = "google/protobuf/";
-
     private static final List<Integer> FIRST_MESSAGE = List.of(0);
     private static final int DEEPEST_MESSAGE = 100;
 
@@ -116,24 +111,17 @@ final class ProtobufInRegistry<T extends MessageLite> implements RegistryFormat<
 
     @Override
     public SchemaText schema() {
-        return schemaOf(message.getFile(), "");
+        return ProtoFiles.whole(message);
+    }
+
+    @Override
+    public SchemaText essence() {
+        return ProtoFiles.onlyFor(message);
     }
 
     @Override
     public byte[] write(T value, Codec<T> stored) {
         return stored.encodeOutput(value);
-    }
-
-    /** Generated code has no source, and registries take a descriptor in its place. */
-    private static SchemaText schemaOf(FileDescriptor file, String importedAs) {
-        return new SchemaText(
-                SchemaRegistry.Type.PROTOBUF.name(),
-                importedAs,
-                Base64.getEncoder().encodeToString(file.toProto().toByteArray()),
-                file.getDependencies().stream()
-                        .filter(imported -> !imported.getName().startsWith(BUILT_IN))
-                        .map(imported -> schemaOf(imported, imported.getName()))
-                        .toList());
     }
 
     private static List<Integer> indexesIn(CodedInputStream in) {

@@ -26,6 +26,9 @@ interface RegistryFormat<T> {
     /** The schema to register. */
     SchemaText schema();
 
+    /** {@link #schema} without what may change while the type stays the same: remarks, and the other messages of a file. */
+    SchemaText essence();
+
     /** What comes between the id of {@link #schema} and a value. */
     default byte[] path() {
         return new byte[0];

@@ -31,6 +31,15 @@ final class RegistryRequests {
     /** A failure goes into every heartbeat. */
     private static final int MOST_MESSAGE_CHARS = 600;
 
+    /** The job's credentials are good, but not for this request. */
+    static final class ForbiddenException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        ForbiddenException(String message) {
+            super(message);
+        }
+    }
+
     private record Answer(int status, JsonNode body) {}
 
     private final List<String> urls;
@@ -71,6 +80,7 @@ final class RegistryRequests {
      */
     Optional<JsonNode> send(String path, @Nullable JsonNode body, Set<Integer> absences) throws IOException {
         String failure = "";
+        boolean isForbidden = false;
         int first = preferred;
         for (int i = 0; i < urls.size(); i++) {
             int server = (first + i) % urls.size();
@@ -85,13 +95,14 @@ final class RegistryRequests {
                     preferred = server;
                     return isAbsent ? Optional.empty() : Optional.of(answer.body());
                 }
+                isForbidden = answer.status() == HttpURLConnection.HTTP_FORBIDDEN;
                 failure = url + " answered " + answer.status() + ", " + messageOf(answer);
             } catch (IOException e) {
                 // What a server has said tells more than that another is down.
                 failure = failure.isEmpty() ? url + " cannot be reached: " + e : failure;
             }
         }
-        throw new IOException(failure);
+        throw isForbidden ? new ForbiddenException(failure) : new IOException(failure);
     }
 
     private Answer exchange(String url, @Nullable JsonNode body) throws IOException {

@@ -37,8 +37,11 @@ public abstract sealed class SchemaRegistry permits HttpSchemaRegistry, MemorySc
     /** Blocks, and registers the schema if the subject lacks it. */
     abstract int idOf(String subject, SchemaText schema) throws IOException;
 
-    /** Blocks. The ids of a subject's versions, newest first, or none if it has this schema already. */
-    abstract List<Integer> idsThatWouldPrecede(String subject, SchemaText schema) throws IOException;
+    /** Blocks. */
+    abstract boolean has(String subject, SchemaText schema) throws IOException;
+
+    /** Blocks. The ids of a subject's versions, newest first, unless the registry does not give them. */
+    abstract Optional<List<Integer>> idsOf(String subject);
 
     /** Runs a task that calls those, without making the caller wait for a network. */
     abstract void execute(Runnable task);

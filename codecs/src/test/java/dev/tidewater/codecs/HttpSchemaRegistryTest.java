@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.Int64Value;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -148,13 +150,29 @@ class HttpSchemaRegistryTest {
 
     @Test
     void aSubjectsVersionsAreListedNewestFirst() throws IOException {
-        answers.put("/subjects/k", "404 {'error_code':40403}");
         answers.put("/subjects/k/versions/latest", "200 {'id':9,'version':3}");
         answers.put("/subjects/k/versions/2", "404 {'error_code':40402}");
         answers.put("/subjects/k/versions/1", "200 {'id':4,'version':1}");
 
-        assertThat(SchemaRegistry.at(url).idsThatWouldPrecede("k", new SchemaText(SchemaRegistry.Type.JSON, "{}")))
-                .containsExactly(9, 4);
+        assertThat(SchemaRegistry.at(url).idsOf("k")).contains(List.of(9, 4));
+    }
+
+    @Test
+    void whereVersionsAreForbiddenAKeyIsRegisteredWithoutTheRestOfItsFile() {
+        answers.put("/subjects/k-key", "404 {'error_code':40403}");
+        answers.put("/subjects/k-key/versions/latest", "403 {}");
+        answers.put("/subjects/k-key/versions", "200 {'id':9}");
+        Codec<Int64Value> keys = ProtobufCodec.of(Int64Value.parser())
+                .in(SchemaRegistry.at(url))
+                .forOutput("k", true)
+                .keepingPublishedKeys(true);
+        SchemaText alone = ProtoFiles.onlyFor(Int64Value.getDescriptor());
+
+        assertThat(patiently().until(() -> keys.encodeOutput(Int64Value.of(1)), bytes -> true))
+                .asHexString()
+                .isEqualTo("0000000009000801");
+        assertThat(requests).last().asString().contains(alone.text());
+        assertThat(new ProtoMessages(alone).byIndexes(true).values()).containsExactly("Int64Value");
     }
 
     @Test
