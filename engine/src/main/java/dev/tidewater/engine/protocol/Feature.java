@@ -13,6 +13,9 @@ public enum Feature {
     /** Records between stages carry how far their senders have read, so that a join takes its inputs in the order of time. */
     ALIGNED_JOINS(1),
 
+    /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
+    SOURCE_MARKS(2),
+
     /** A record between stages may be the partial aggregate of several. An older build would take it for a bad record. */
     PARTIAL_AGGREGATES(1),
     /** A table loads the rows that lie on partitions which their keys had before the topic grew. */
@@ -87,7 +90,19 @@ public enum Feature {
     /** A worker with no ranges says which files its earlier terms have left on its disk. */
     LEFTOVER_FILES(1),
     /** An upgrade adds and drops stages. The table of partition ids then has gaps, and terms of two graphs are open at once. */
-    GRAPH_CHANGES(1);
+    GRAPH_CHANGES(1),
+
+    /** The control log says which workers an operator has drained, so that no rescale calls them back. */
+    RECORDED_DRAINS(2),
+
+    /** An earlier owner tells later ones itself when its pending outputs are published. */
+    DIRECT_WORD_TO_HEIRS(2),
+
+    /**
+     * A load takes rows that are deleted later, and its checkpoints say where their tombstones lie. The control log and savepoints have each
+     * input's {@link InputPast}. An older build would skip both, and pass the loss of a tombstone.
+     */
+    TABLE_RECORDS(2);
 
     /** The highest level that this build supports. */
     public static final int LATEST_LEVEL = FeatureLevels.OF_THIS_BUILD.max();

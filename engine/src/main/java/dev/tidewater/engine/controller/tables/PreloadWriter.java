@@ -4,12 +4,15 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.SstName;
@@ -54,7 +57,7 @@ final class PreloadWriter {
 
     PreloadWriter(
             LeaderContext context,
-            String instance,
+            JobTopology topology,
             Stage<?, ?> stage,
             List<Partition> partitions,
             boolean acceptsDoubts,
@@ -78,7 +81,8 @@ final class PreloadWriter {
                         ports.store(),
                         context.settings().blockBytes(),
                         (int) Math.min(BUFFER_BYTES, context.settings().snapshotJournalBytes()),
-                        () -> new SstName(instance, new Term(0), lastFile.incrementAndGet()).toString()));
+                        () -> new SstName(topology.instance(), new Term(0), lastFile.incrementAndGet()).toString()),
+                topology.has(Feature.TABLE_RECORDS));
     }
 
     void start() {
@@ -147,8 +151,8 @@ final class PreloadWriter {
                 && (stage.takesTombstones() || stage.needsWholeBacklog())) {
             finish(() -> listener.onRefused(
                     ("compaction has removed records of topic %s, and stage %s needs every version of a row."
-                                    + " Have the stage say acceptingCompaction() if each key's latest record is enough")
-                            .formatted(stage.input(), stage.name())));
+                                    + " Have the stage say acceptingCompaction() if each key's latest record is enough. %s")
+                            .formatted(stage.input(), stage.name(), Gaps.WHO_NEEDS_EVERY_RECORD)));
         } else if (stage.takesTombstones()
                 && !acceptsDoubts
                 && IntStream.range(0, partitions.size()).anyMatch(topic::isCompacted)) {
