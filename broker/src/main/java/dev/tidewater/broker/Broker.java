@@ -124,6 +124,7 @@ public final class Broker implements Callable<Integer> {
                 port,
                 controllerPort,
                 voters.stream().map(Voter::parse).toList());
+        CommaPaths.check(node.disk().logs(), Optional.ofNullable(overrides.get("log.dirs")));
         if (!givenUp.isEmpty() && (!node.hasDynamicQuorum() || givenUp.contains(id))) {
             throw new IllegalArgumentException(
                     "--give-up is for a cluster of several voters on Kafka 4, and names another broker");

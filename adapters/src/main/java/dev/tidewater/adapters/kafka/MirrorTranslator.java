@@ -27,7 +27,11 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * may be lower than the true ones, and a job that started there would count records twice.
  *
  * <p>A mirror keeps timestamps, so the first record of a given time or later is the same record in both. From there the two are read
- * side by side, which also tells equal records apart. Every method blocks.
+ * side by side, which also tells equal records apart.
+ *
+ * <p>A gap in the original's offsets may be markers of transactions, or records that compaction has removed and the mirror still has.
+ * Nothing shows on which side of the saved offset those were. So an offset beside a gap is translated only if the mirror has nothing
+ * in that gap. Every method blocks.
  */
 public final class MirrorTranslator implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -90,7 +94,11 @@ public final class MirrorTranslator implements AutoCloseable {
     }
 
     private long translate(long offset) throws IOException {
-        Optional<ConsumerRecord<byte[], byte[]>> last = lastBefore(offset);
+        if (offset > original.end()) {
+            throw new IOException("%s ends before offset %d; check that --bootstrap is the Kafka that the job has read"
+                    .formatted(original.partition, offset));
+        }
+        Optional<ConsumerRecord<byte[], byte[]>> last = original.lastBefore(offset);
         if (last.isEmpty()) {
             return beginningOfMirror(offset);
         }
@@ -110,6 +118,10 @@ public final class MirrorTranslator implements AutoCloseable {
                                 .formatted(read.offset(), original.partition, copy.offset(), mirror.partition));
             }
             if (read.offset() == last.get().offset()) {
+                requireAsManyTwins(read, copy);
+                if (read.offset() + 1 < offset) {
+                    requireSameSuccessor(read, copy, offset);
+                }
                 return copy.offset() + 1;
             }
         }
@@ -141,25 +153,46 @@ public final class MirrorTranslator implements AutoCloseable {
                     "the first record of %s is not the first of its time in the mirror %s. Translate a newer savepoint"
                             .formatted(original.partition, mirror.partition));
         }
+        requireAsManyTwins(first.get(), copy);
+        if (first.get().offset() > offset && mirror.lastBefore(copy.offset()).isPresent()) {
+            throw cleanedAround(offset);
+        }
         return copy.offset();
     }
 
-    private Optional<ConsumerRecord<byte[], byte[]>> lastBefore(long offset) throws IOException {
-        long start = original.start();
-        if (offset > original.end()) {
-            throw new IOException("%s ends before offset %d; check that --bootstrap is the Kafka that the job has read"
-                    .formatted(original.partition, offset));
+    private void requireSameSuccessor(
+            ConsumerRecord<byte[], byte[]> read, ConsumerRecord<byte[], byte[]> copy, long offset) throws IOException {
+        // The mirror is asked first, so that the original has whatever is written meanwhile.
+        mirror.seek(copy.offset() + 1);
+        Optional<ConsumerRecord<byte[], byte[]>> nextCopy = mirror.nextBefore(mirror.end());
+        original.seek(read.offset() + 1);
+        Optional<ConsumerRecord<byte[], byte[]>> next = original.nextBefore(original.end());
+        mirror.seek(copy.offset() + 1);
+        boolean agree = next.isEmpty()
+                ? nextCopy.isEmpty()
+                : areAlike(next.get(), mirror.nextBefore(Long.MAX_VALUE).orElseThrow());
+        if (!agree) {
+            throw cleanedAround(offset);
         }
-        Optional<ConsumerRecord<byte[], byte[]>> last = Optional.empty();
-        for (long from = offset, step = FIRST_LOOK_BACK; last.isEmpty() && from > start; step *= 8) {
-            long until = from;
-            from = Math.max(start, from - step);
-            original.seek(from);
-            for (var next = original.nextBefore(until); next.isPresent(); next = original.nextBefore(until)) {
-                last = next;
-            }
+    }
+
+    /** If compaction has left one of several equal records, it could be taken for the copy of any of them. */
+    private void requireAsManyTwins(ConsumerRecord<byte[], byte[]> read, ConsumerRecord<byte[], byte[]> copy)
+            throws IOException {
+        if (original.countTwinsAfter(read) != mirror.countTwinsAfter(copy)) {
+            throw new IOException(
+                    ("%s and its mirror %s have different numbers of records that equal the one at offset %d. Try again when the mirror has"
+                                    + " caught up. If compaction has cleaned one of the two, translate a newer savepoint")
+                            .formatted(original.partition, mirror.partition, read.offset()));
         }
-        return last;
+    }
+
+    private IOException cleanedAround(long offset) {
+        return new IOException(
+                ("the mirror %s has records that %s lacks around offset %d, and nothing shows which of them the savepoint has read."
+                                + " Compaction may have removed them: take a new savepoint, and translate it at once."
+                                + " If they were aborted, have the mirror read with read_committed")
+                        .formatted(mirror.partition, original.partition, offset));
     }
 
     private static boolean areAlike(ConsumerRecord<byte[], byte[]> one, ConsumerRecord<byte[], byte[]> other) {
@@ -212,6 +245,35 @@ public final class MirrorTranslator implements AutoCloseable {
         void seek(long offset) {
             fetched.clear();
             consumer.seek(partition, offset);
+        }
+
+        Optional<ConsumerRecord<byte[], byte[]>> lastBefore(long offset) throws IOException {
+            long start = start();
+            Optional<ConsumerRecord<byte[], byte[]>> last = Optional.empty();
+            for (long from = offset, step = FIRST_LOOK_BACK; last.isEmpty() && from > start; step *= 8) {
+                long until = from;
+                from = Math.max(start, from - step);
+                seek(from);
+                for (var next = nextBefore(until); next.isPresent(); next = nextBefore(until)) {
+                    last = next;
+                }
+            }
+            return last;
+        }
+
+        /** Among those that follow it with the same timestamp. */
+        long countTwinsAfter(ConsumerRecord<byte[], byte[]> record) throws IOException {
+            long end = end();
+            long twins = 0;
+            seek(record.offset() + 1);
+            for (var next = nextBefore(end);
+                    next.isPresent() && next.get().timestamp() == record.timestamp();
+                    next = nextBefore(end)) {
+                if (areAlike(record, next.get())) {
+                    twins++;
+                }
+            }
+            return twins;
         }
 
         /** Waits for a mirror that is behind. */

@@ -118,8 +118,8 @@ final class Leader implements RpcEndpoint.Handler {
         Markers markers = new Markers(unguarded, guard, generation);
         Challenges challenges = new Challenges(context, roster, guard, generation);
         this.savepoints = new SavepointTaker(context, roster, guard);
-        this.audit = new StoreAudit(context, roster, guard, markers, savepoints::failIfItNeeds);
         this.copies = new ControlCopies(context);
+        this.audit = new StoreAudit(context, roster, guard, markers, copies, savepoints::failIfItNeeds);
         GarbageCollector collector = new GarbageCollector(context, roster, audit, savepoints, copies, floors);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);

@@ -14,12 +14,13 @@ import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.WholeFileCheck;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
 
 /**
  * Copies a savepoint to another store, through this process. There it shares files with the copies of its job's other savepoints,
@@ -46,29 +47,56 @@ final class SavepointCopy {
             throw new ProblemException("savepoint " + id + " has been deleted from " + target.location()
                     + ", and an id cannot be used there again. Copy it to another store, or take another savepoint");
         }
-        List<Catalog.Entry> present = catalog.list();
-        if (present.stream()
-                .anyMatch(entry -> entry.id().equals(id) && entry.condition() == Catalog.Condition.COMPLETE)) {
-            return 0;
+        Optional<Savepoint> present = catalog.find(id).flatMap(Catalog.Entry::manifest);
+        long sent = present.isPresent() ? mend(present.get()) : create();
+        if (catalog.find(id)
+                .filter(entry -> entry.condition() == Catalog.Condition.COMPLETE)
+                .isEmpty()) {
+            throw new ProblemException("something has deleted objects of savepoint " + id + " from " + target.location()
+                    + " while it was copied. Check who deletes there, and copy it again");
         }
+        return sent;
+    }
+
+    /** Keeps the names that the target has for the files, since jobs read them by those. */
+    private long mend(Savepoint present) throws IOException {
+        if (present.takenMillis() != savepoint.takenMillis()
+                || !runsById(present).keySet().equals(runsById(savepoint).keySet())) {
+            throw new ProblemException(target.location() + " has another savepoint with the id " + id
+                    + ". Copy this one to another store");
+        }
+        return sendFilesOf(present);
+    }
+
+    private long create() throws IOException {
         Map<String, SstFile> copiesById = new HashMap<>();
         if (savepoint.isPooled()) {
+            List<SavepointId> newestFirst =
+                    catalog.list().reversed().stream().map(Catalog.Entry::id).toList();
             catalog.noteCopiedIn(id);
-            copiesById.putAll(new FilePool(target, id)
-                    .join(present.reversed().stream().map(Catalog.Entry::id).toList()));
+            copiesById.putAll(new FilePool(target, id).join(newestFirst));
         }
         List<SstFile> runs = savepoint.runs();
-        List<SstFile> missing = new ArrayList<>();
         for (int number = 0; number < runs.size(); number++) {
-            SstFile run = runs.get(number);
-            if (copiesById.putIfAbsent(run.id(), copyOf(run, number)) == null) {
-                missing.add(run);
-            }
+            copiesById.putIfAbsent(runs.get(number).id(), copyOf(runs.get(number), number));
         }
-        List<Long> sent = SideBySide.map(missing, run -> send(run, Objects.requireNonNull(copiesById.get(run.id()))));
-        catalog.publish(savepoint.withParts(
-                savepoint.parts().stream().map(part -> over(copiesById, part)).toList()));
+        Savepoint copy = savepoint.withParts(
+                savepoint.parts().stream().map(part -> over(copiesById, part)).toList());
+        long sent = sendFilesOf(copy);
+        catalog.publish(copy);
+        return sent;
+    }
+
+    /** Also reads those that are there already, since no controller may ever check this store. */
+    private long sendFilesOf(Savepoint copy) throws IOException {
+        Map<String, SstFile> originals = runsById(savepoint);
+        List<Long> sent =
+                SideBySide.map(copy.runs(), file -> send(Objects.requireNonNull(originals.get(file.id())), file));
         return sent.stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static Map<String, SstFile> runsById(Savepoint savepoint) {
+        return savepoint.runs().stream().collect(Collectors.toMap(SstFile::id, run -> run, (first, _) -> first));
     }
 
     /** A file that the source shares is named after this savepoint, since the one that added it may have been deleted from the target. */
@@ -79,15 +107,25 @@ final class SavepointCopy {
     }
 
     private long send(SstFile run, SstFile copy) throws IOException {
-        if (target.size(copy.name()).equals(OptionalLong.of(copy.size())) && isSound(copy)) {
-            return 0;
+        if (target.size(copy.name()).equals(OptionalLong.of(copy.size()))) {
+            if (isSound(copy)) {
+                return 0;
+            }
+            // The two may be damaged in different blocks, and a job may be reading the target's sound ones.
+            if (WholeFileCheck.findDamage(run, source::read).isPresent()) {
+                throw damaged(run);
+            }
         }
         target.copyFrom(source, run.name(), copy.name(), run.size());
         if (!isSound(copy)) {
-            throw new ProblemException("the copy of " + run.name() + " is damaged. Run 'tidewater savepoint verify "
-                    + id + "' on the original, and copy it again if that is sound");
+            throw damaged(run);
         }
         return run.size();
+    }
+
+    private ProblemException damaged(SstFile run) {
+        return new ProblemException("the copy of " + run.name() + " is damaged. Run 'tidewater savepoint verify " + id
+                + "' on the original, and copy it again if that is sound");
     }
 
     private boolean isSound(SstFile copy) throws IOException {

@@ -77,9 +77,7 @@ public final class StoredSavepoints {
         if (entry.manifest().isEmpty()) {
             throw new ProblemException(entry.problem());
         }
-        if (!entry.usedBy().isEmpty()) {
-            catalog.detach(id);
-        }
+        catalog.detach(id);
         return describe(entry);
     }
 

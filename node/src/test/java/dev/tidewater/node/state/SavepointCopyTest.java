@@ -14,6 +14,7 @@ import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.FilePool;
 import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -27,6 +28,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SavepointCopyTest {
     private static final SavepointId FIRST = new SavepointId("job-1");
@@ -58,9 +61,7 @@ class SavepointCopyTest {
     @Test
     void aDamagedFileLeavesTheCopyIncompleteUntilItIsRunAgain() throws IOException {
         SstFile file = take(FIRST);
-        byte[] damaged = disk.read(file.name(), 0, (int) file.size());
-        damaged[3] ^= 1;
-        sourceStore.upload(file.name(), new OneFile(damaged), file.size());
+        flipBit(sourceStore, file.name(), 3);
 
         assertThatThrownBy(() -> source.copy(FIRST, target)).hasMessageContaining(file.name() + " is damaged");
         assertThat(target.find(FIRST).orElseThrow().status()).isEqualTo("incomplete");
@@ -82,6 +83,85 @@ class SavepointCopyTest {
         sourceStore.upload(newer.name(), disk, newer.size());
 
         assertThat(source.list()).hasSize(2).allMatch(SavepointInfo::isComplete);
+    }
+
+    @Test
+    void aDeletionSparesTheFilesThatAJobReadsAfterItsManifestWasBroughtBack() throws IOException {
+        SstFile shared = take(FIRST);
+        take(SECOND);
+        source.delete(FIRST, false);
+        source.copy(SECOND, target);
+        Catalog catalog = new Catalog(sourceStore);
+        assertThat(catalog.claim(SECOND, "reader", 1)).isEmpty();
+        flipBit(sourceStore, SECOND.instance() + ".manifest", 40);
+
+        target.copy(SECOND, source);
+        new FilePool(sourceStore, FIRST).collect();
+        assertThat(sourceStore.size(shared.name())).hasValue(shared.size());
+
+        catalog.release(SECOND, "reader");
+        source.delete(SECOND, false);
+        assertThat(sourceStore.list("savepoint.")).isEmpty();
+    }
+
+    @Test
+    void copyingBackMendsFilesUnderTheNamesThatJobsRead() throws IOException {
+        SstFile lost = take(FIRST);
+        SstFile damaged = take(SECOND);
+        source.copy(SECOND, target);
+
+        flipBit(sourceStore, damaged.name(), 3);
+        assertThat(target.copy(SECOND, source)).isEqualTo(damaged.size());
+        sourceStore.delete(lost.name());
+        assertThat(target.copy(SECOND, source)).isEqualTo(lost.size());
+
+        assertThat(source.manifest(SECOND).runs()).containsExactly(damaged, lost);
+        assertThat(source.verify(SECOND).isComplete()).isTrue();
+    }
+
+    @Test
+    void aCopyMendsTheDamagedFileThatItShares() throws IOException {
+        take(FIRST);
+        take(SECOND);
+        source.copy(FIRST, target);
+        flipBit(targetStore, target.manifest(FIRST).runs().getFirst().name(), 3);
+
+        source.copy(SECOND, target);
+
+        assertThat(target.verify(SECOND).isComplete()).isTrue();
+        assertThat(target.verify(FIRST).isComplete()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 40})
+    void aManifestThatIsCutShortSpoilsOnlyItsOwnSavepoint(int length) throws IOException {
+        take(FIRST);
+        take(SECOND);
+        source.copy(FIRST, target);
+        String manifest = FIRST.instance() + ".manifest";
+        targetStore.upload(manifest, new OneFile(targetStore.read(manifest, 0, length)), length);
+
+        source.copy(SECOND, target);
+        assertThat(target.list()).extracting(SavepointInfo::status).containsExactly("complete", "unreadable");
+        target.delete(FIRST, false);
+
+        assertThat(target.list()).containsExactly(target.verify(SECOND));
+    }
+
+    @Test
+    void aRequestToDetachWaitsForJobsThatStartLater() throws IOException {
+        take(FIRST);
+
+        source.detach(FIRST);
+
+        assertThat(Catalog.asksToDetach(FIRST, sourceStore.sizes("savepoint.").keySet()))
+                .isTrue();
+    }
+
+    private static void flipBit(MemoryStore store, String name, int position) throws IOException {
+        byte[] bytes = store.read(name, 0, (int) store.size(name).orElseThrow());
+        bytes[position] ^= 1;
+        store.upload(name, new OneFile(bytes), bytes.length);
     }
 
     /** Adds one file to those of the savepoint before. */

@@ -95,10 +95,7 @@ class KafkaLossesTest extends StagedCounts {
 
         recoverFromAnEmptyControlLog();
 
-        List<Result<JobStatus>> answers = new ArrayList<>();
-        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
-        pass(30);
-        assertThat(answers.toString()).contains("cannot recover", "Only a savepoint");
+        assertThat(refusal()).contains("cannot recover", "Only a savepoint");
         count(1);
         assertRight(4);
     }
@@ -118,6 +115,56 @@ class KafkaLossesTest extends StagedCounts {
 
         assertRight(3);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aLostCopyOfTheControlLogIsMadeAgain() {
+        pass(60);
+        copies().forEach(cluster.store().names()::remove);
+        pass(3 * scenario.settings().collectionInterval().toSeconds() + 10);
+        assertThat(copies()).hasSize(1);
+
+        recoverFromAnEmptyControlLog();
+        count(1);
+
+        assertRight(3);
+    }
+
+    @Test
+    void refusalsLeadToTheJobThatHasTheJournal() throws IOException {
+        pass(10);
+        String instance = copies().getFirst().split("\\.", 2)[0];
+        String abandoned = instance.replaceFirst("[0-9a-f]{16}$", "0".repeat(16));
+        for (String name : List.copyOf(cluster.store().names())) {
+            if (name.startsWith(instance + ".marker.")) {
+                cluster.store()
+                        .connect("operator")
+                        .upload(name.replace(instance, abandoned), new OneFile(new byte[1]), 1);
+            }
+        }
+        cluster.controllers().forEach(Machine::kill);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        cluster.controllers().forEach(cluster::boot);
+        pass(30);
+        assertThat(refusal()).contains("--recover-job " + instance);
+
+        cluster.recover(abandoned);
+        restart(cluster.controllers());
+        pass(30);
+        assertThat(refusal()).contains("--recover-job " + instance).doesNotContain("delete");
+
+        cluster.recover(instance);
+        restart(cluster.controllers());
+        pass(60);
+        count(1);
+        assertRight(3);
+    }
+
+    private String refusal() {
+        List<Result<JobStatus>> answers = new ArrayList<>();
+        cluster.connect(new SimLoop(world, "asker")).status(answers::add);
+        pass(30);
+        return answers.toString();
     }
 
     private List<String> copies() {

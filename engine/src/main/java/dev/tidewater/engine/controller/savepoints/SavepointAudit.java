@@ -14,12 +14,16 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Looks now and then whether the job's savepoints are still there and whole, so that a loss is known before one is needed. */
 final class SavepointAudit {
     /** Each look reads every manifest in the store. */
     private static final int COLLECTIONS_PER_LOOK = 60;
+
+    private static final int FAILED_LOOKS_TO_REPORT = 3;
 
     /** @param present the job's savepoints that are in the store, or have gone from it without having been deleted */
     private record Findings(List<Problem> problems, Set<SavepointId> present, List<SstFile> runs) {}
@@ -29,6 +33,8 @@ final class SavepointAudit {
     private final SavepointScrubber scrubber;
     private Findings last = new Findings(List.of(), Set.of(), List.of());
     private int untilLook = COLLECTIONS_PER_LOOK;
+    private int failedLooks;
+    private Optional<Problem> failure = Optional.empty();
     private int untilRound = COLLECTIONS_PER_LOOK;
 
     SavepointAudit(LeaderContext context, StoreGuard guard) {
@@ -40,7 +46,7 @@ final class SavepointAudit {
     void start() {
         context.ports().loop().schedule(context.settings().collectionInterval(), () -> {
             untilRound--;
-            if ((--untilLook <= 0 || !last.problems().isEmpty())
+            if ((--untilLook <= 0 || !problems().isEmpty())
                     && !context.state().savings().isEmpty()) {
                 untilLook = COLLECTIONS_PER_LOOK;
                 look();
@@ -51,7 +57,7 @@ final class SavepointAudit {
     }
 
     List<Problem> problems() {
-        return last.problems();
+        return Stream.concat(last.problems().stream(), failure.stream()).toList();
     }
 
     private void look() {
@@ -61,6 +67,7 @@ final class SavepointAudit {
                 .filter(saving -> saving.phase() == SaveStatus.Phase.DONE && saving.leavesTombstone())
                 .forEach(saving -> expected.add(saving.id()));
         context.ports().tasks().submit(Tasks.Kind.UPKEEP, () -> examine(job, expected), result -> {
+            noteFailure(result);
             if (result instanceof Result.Ok<Findings>(Findings found)) {
                 last = found;
                 if (untilRound <= 0) {
@@ -70,6 +77,16 @@ final class SavepointAudit {
             }
             start();
         });
+    }
+
+    private void noteFailure(Result<Findings> result) {
+        if (!(result instanceof Result.Failed<Findings> failed)) {
+            failedLooks = 0;
+            failure = Optional.empty();
+        } else if (++failedLooks >= FAILED_LOOKS_TO_REPORT) {
+            failure = Optional.of(StoreProblem.STORE_UNAVAILABLE.of(
+                    "savepoints", "the leading controller cannot check the job's savepoints: " + failed.detail()));
+        }
     }
 
     private Findings examine(String job, Set<SavepointId> expected) throws IOException {

@@ -17,18 +17,25 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a recent copy of the control state in the store, for {@link ControlRecovery}. No decision waits for it. It is made only
  * while no range is on its way to a new owner and no savepoint is under way, so that the journal shows whatever has happened since.
  */
 public final class ControlCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlCopies.class);
     private static final WireFormat<ControlEvent.Restated> FORMAT =
             WireFormat.leveled(ControlEvent.Restated.class, 1, Map.of());
+
+    /** The object that holds a copy. */
+    record Stored(String name, long bytes) {}
 
     private final LeaderContext context;
     private final ControlState state;
     private boolean outOfDate = true;
+    private Optional<Stored> stored = Optional.empty();
     private Optional<ControlEvent.Restated> uploaded = Optional.empty();
 
     public ControlCopies(LeaderContext context) {
@@ -46,6 +53,20 @@ public final class ControlCopies {
     /** The last copy that this leader has put in the store. A recovery finds that or a later one. */
     public Optional<ControlEvent.Restated> uploaded() {
         return uploaded;
+    }
+
+    /** What a listing that begins now must have, unless a later copy replaces it meanwhile. */
+    Optional<Stored> stored() {
+        return stored;
+    }
+
+    /** @param expected what was {@link #stored} before the listing began */
+    void replaceIfLost(Stored expected, Map<String, Long> listing) {
+        if (stored.equals(Optional.of(expected)) && listing.getOrDefault(expected.name(), -1L) != expected.bytes()) {
+            LOG.warn("The store has lost {}, the copy of the control log. Another will be made", expected.name());
+            stored = Optional.empty();
+            outOfDate = true;
+        }
     }
 
     public void start() {
@@ -87,20 +108,25 @@ public final class ControlCopies {
             return;
         }
         outOfDate = false;
+        stored = Optional.empty();
         ControlEvent.Restated restated = state.restate();
         String prefix = prefixOf(state.layout().instance());
         String name = prefix + "%019d".formatted(restated.version());
         ObjectStore store = context.ports().store();
-        Tasks.Task<Result.Done> task = () -> {
+        Tasks.Task<Stored> task = () -> {
             byte[] bytes = FORMAT.encodeAt(restated.requiredLevel(), restated);
             store.upload(name, new OneFile(bytes), bytes.length);
             store.deleteAll(List.copyOf(store.sizes(prefix).headMap(name).keySet()));
-            return Result.Done.DONE;
+            return new Stored(name, bytes.length);
         };
         context.decisions()
                 .whenConfirmed(() -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
-                    outOfDate |= result instanceof Result.Failed;
-                    uploaded = result instanceof Result.Ok ? Optional.of(restated) : uploaded;
+                    if (result instanceof Result.Ok<Stored>(Stored object)) {
+                        uploaded = Optional.of(restated);
+                        stored = Optional.of(object);
+                    } else {
+                        outOfDate = true;
+                    }
                     start();
                 }));
     }

@@ -95,8 +95,9 @@ public final class ControlRecovery {
                         task,
                         result -> ifAnswered(result, found -> {
                             if (found.copy().isEmpty() || found.marker().isEmpty()) {
-                                refuse("the store " + ports.store().location()
-                                        + " has no copy of its control log. Check that name and --store");
+                                refuseInstance(
+                                        "the store " + ports.store().location() + " has no copy of its control log",
+                                        ". Check that name and --store");
                                 return;
                             }
                             ControlState copy =
@@ -123,6 +124,20 @@ public final class ControlRecovery {
     private String wayOut() {
         return ". Only a savepoint can bring the state back: delete the journal topic, and start with --from-savepoint ID"
                 + " in place of --recover-job. To start with no state instead, add --abandon-job " + instance;
+    }
+
+    /** The operator may have named the wrong one of several jobs, and the journal may be all that can save another. */
+    private void refuseInstance(String why, String otherwise) {
+        JournalOwners.find(
+                context,
+                found -> ifAnswered(found, owners -> {
+                    String advice = owners.isEmpty()
+                            ? otherwise
+                            : ". The journal belongs to another job of this name, so keep it, and start with "
+                                    + JournalOwners.optionFor(owners)
+                                    + ". Take out any --abandon-job that names that job";
+                    refuse(why + advice);
+                }));
     }
 
     private void refuse(String why) {
@@ -161,8 +176,10 @@ public final class ControlRecovery {
                             context.topics().journal(),
                             result -> ifAnswered(result, topic -> {
                                 if (!topic.id().equals(copy.journalId())) {
-                                    refuse("its journal is not the topic "
-                                            + context.topics().journal() + " of this Kafka" + wayOut());
+                                    refuseInstance(
+                                            "its journal is not the topic "
+                                                    + context.topics().journal() + " of this Kafka",
+                                            wayOut());
                                     return;
                                 }
                                 partitions = topic.partitions();

@@ -65,7 +65,7 @@ public final class EarlierJobs {
     }
 
     private void searchStore() {
-        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> ports.store().sizes(prefix()), result -> {
+        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> ports.store().sizes(JournalOwners.prefixOf(job)), result -> {
             switch (result) {
                 case Result.Ok<SortedMap<String, Long>>(SortedMap<String, Long> objects) -> judge(objects);
                 case Result.Failed<SortedMap<String, Long>> failed ->
@@ -73,11 +73,6 @@ public final class EarlierJobs {
                             + ports.store().location() + " fails: " + failed.detail());
             }
         });
-    }
-
-    /** Starts the instance of every job of this name. */
-    private String prefix() {
-        return job.replaceAll("[^A-Za-z0-9-]", "-") + "-";
     }
 
     private void judge(SortedMap<String, Long> objects) {
@@ -89,7 +84,7 @@ public final class EarlierJobs {
         List<String> unclaimed = notGivenUp(earlier);
         // A Kafka that was made again has another id, and nothing tells its lost job from a neighbour.
         List<String> elsewhere = notGivenUp(markers.stream()
-                .filter(marker -> marker.instance().matches(prefix() + "[0-9a-f]{16}"))
+                .filter(marker -> JournalOwners.isOf(job, marker.instance()))
                 .toList());
         Runnable proceed = () -> {
             markers.stream()
@@ -98,14 +93,7 @@ public final class EarlierJobs {
             then.run();
         };
         if (!unclaimed.isEmpty()) {
-            refuse("the store " + ports.store().location() + " has the files of " + String.join(" and ", unclaimed)
-                    + ", which ran under this name on this Kafka. If its journal is whole, stop all its nodes, and start with --recover-job "
-                    + unclaimed.getFirst()
-                    + " to keep its state. Otherwise only a savepoint can bring that back: stop all its nodes, delete its journal topic, and start with "
-                    + (origin.isEmpty()
-                            ? "--from-savepoint ID. To start with no state instead"
-                            : "a later --from-savepoint. To go back to the savepoint that it began from")
-                    + ", add --abandon-job " + String.join(" --abandon-job ", unclaimed));
+            JournalOwners.find(context, found -> ifAnswered(found, owners -> refuseUnclaimed(unclaimed, owners)));
         } else if (!elsewhere.isEmpty()) {
             refuse("the store " + ports.store().location() + " has the files of " + String.join(" and ", elsewhere)
                     + ", which ran under this name on another Kafka, so check --bootstrap. If that Kafka is lost, only a savepoint can bring the state back: start with "
@@ -120,6 +108,17 @@ public final class EarlierJobs {
                             context.topics().journal(),
                             counted -> ifAnswered(counted, count -> searchJournal(count - 1, proceed)));
         }
+    }
+
+    private void refuseUnclaimed(List<String> unclaimed, List<String> owners) {
+        refuse("the store " + ports.store().location() + " has the files of " + String.join(" and ", unclaimed)
+                + ", which ran under this name on this Kafka. If its journal is whole, stop all its nodes, and start with "
+                + JournalOwners.optionFor(owners.isEmpty() ? unclaimed : owners)
+                + " to keep its state. Otherwise only a savepoint can bring that back: stop all its nodes, delete its journal topic, and start with "
+                + (origin.isEmpty()
+                        ? "--from-savepoint ID. To start with no state instead"
+                        : "a later --from-savepoint. To go back to the savepoint that it began from")
+                + ", add --abandon-job " + String.join(" --abandon-job ", unclaimed));
     }
 
     private List<String> notGivenUp(List<StoreMarker> markers) {
@@ -192,7 +191,7 @@ public final class EarlierJobs {
         switch (result) {
             case Result.Ok<T>(T value) -> next.accept(value);
             case Result.Failed<T> failed ->
-                retry("cannot create the job, because it cannot read "
+                retry("cannot create the job, because it cannot tell who has used "
                         + context.topics().journal() + ": " + failed.detail());
         }
     }

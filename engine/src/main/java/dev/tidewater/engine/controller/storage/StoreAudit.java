@@ -58,6 +58,7 @@ public final class StoreAudit {
     private final HeartbeatTracker roster;
     private final StoreGuard guard;
     private final Markers markers;
+    private final ControlCopies copies;
     private final Consumer<SstFile> onSavepointLoss;
 
     /** As of the last audit after which this controller was still the leader. */
@@ -76,6 +77,7 @@ public final class StoreAudit {
             HeartbeatTracker roster,
             StoreGuard guard,
             Markers markers,
+            ControlCopies copies,
             Consumer<SstFile> onSavepointLoss) {
         this.onSavepointLoss = onSavepointLoss;
         this.context = context;
@@ -83,6 +85,7 @@ public final class StoreAudit {
         this.roster = roster;
         this.guard = guard;
         this.markers = markers;
+        this.copies = copies;
     }
 
     /**
@@ -102,6 +105,7 @@ public final class StoreAudit {
                 .filter(origin -> Stream.concat(roots.stream(), parts.stream())
                         .flatMap(root -> root.layers().stream())
                         .anyMatch(layer -> origin.owns(layer.run())));
+        Optional<ControlCopies.Stored> copy = copies.stored();
         ObjectStore store = context.ports().store();
         Tasks.Task<SortedMap<String, Long>> listing = () -> {
             SortedMap<String, Long> objects = new TreeMap<>(store.sizes(prefix));
@@ -118,6 +122,7 @@ public final class StoreAudit {
                 then.accept(Optional.empty());
                 return;
             }
+            copy.ifPresent(expected -> copies.replaceIfLost(expected, objects));
             Predicate<SstFile> listed = run -> run.name().startsWith(prefix)
                     || borrowed.filter(id -> id.owns(run)).isPresent();
             List<Loss> found = lossesOf(needed, objects, listed);

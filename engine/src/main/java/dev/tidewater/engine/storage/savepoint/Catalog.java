@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -148,6 +149,12 @@ public final class Catalog {
         put(id.prefix() + COPIED, new byte[1]);
     }
 
+    /** Whether, by a listing, a job may be reading a savepoint by a manifest that a copy has since replaced. */
+    static boolean isCopiedInAndClaimed(SavepointId id, Set<String> names) {
+        return names.contains(id.prefix() + COPIED)
+                && names.stream().anyMatch(name -> name.startsWith(id.prefix()) && name.endsWith(CLAIM));
+    }
+
     /** Makes a savepoint exist. All its runs must be in the store. */
     public void publish(Savepoint savepoint) throws IOException {
         putManifest(savepoint.id().prefix() + MANIFEST, savepoint);
@@ -156,7 +163,6 @@ public final class Catalog {
     /** Stores a manifest under any name, as an import does with each shard's share of one. */
     public void putManifest(String name, Savepoint savepoint) throws IOException {
         byte[] body = Savepoint.FORMAT.encodeAt(savepoint.featureLevel(), savepoint);
-        // A store does not say how long an object is.
         put(
                 name,
                 new ByteWriter(body.length + 4)
@@ -373,7 +379,8 @@ public final class Catalog {
             return new Entry(id, Condition.INCOMPLETE, Optional.empty(), subject + " is not complete", usedBy, copy);
         }
         try {
-            Savepoint savepoint = readManifest(id.prefix() + MANIFEST);
+            String manifest = id.prefix() + MANIFEST;
+            Savepoint savepoint = readManifest(manifest, Objects.requireNonNull(objects.get(manifest)));
             Map<String, Long> files = new TreeMap<>(pool.of(savepoint));
             files.putAll(objects);
             String problem = lostRunOf(savepoint, files)
@@ -394,9 +401,18 @@ public final class Catalog {
     }
 
     public Savepoint readManifest(String name) throws IOException {
+        return readManifest(name, store.size(name).orElseThrow(() -> new IOException("the store has no " + name)));
+    }
+
+    /** A read past the object's end would look like a failure of the store, which callers wait out. */
+    Savepoint readManifest(String name, long objectBytes) throws IOException {
+        if (objectBytes < Integer.BYTES) {
+            throw new MalformedException("its manifest has only " + objectBytes + " bytes");
+        }
         int length = new ByteReader(store.read(name, 0, Integer.BYTES)).readInt();
-        if (length <= 0 || length > MOST_MANIFEST_BYTES) {
-            throw new MalformedException("its manifest claims to have " + length + " bytes");
+        long bodyBytes = objectBytes - Integer.BYTES;
+        if (length <= 0 || length > Math.min(bodyBytes, MOST_MANIFEST_BYTES)) {
+            throw new MalformedException("its manifest claims to have " + length + " bytes, and has " + bodyBytes);
         }
         return Savepoint.FORMAT.decode(store.read(name, Integer.BYTES, length));
     }

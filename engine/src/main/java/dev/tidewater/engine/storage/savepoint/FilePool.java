@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -87,23 +86,39 @@ public final class FilePool {
     }
 
     private Optional<Set<String>> neededRuns(Set<SavepointId> deleted) throws IOException {
-        Set<String> names = new TreeSet<>(store.list(SavepointId.PREFIX + id.family()));
+        Map<String, Long> objects = store.sizes(SavepointId.PREFIX + id.family());
+        Set<String> names = objects.keySet();
         Set<String> needed = new HashSet<>();
         for (SavepointId other : familyAmong(names)) {
             boolean hasJoined = names.contains(other.prefix() + MARKER) && !deleted.contains(other);
-            Optional<Savepoint> manifest =
-                    names.contains(other.prefix() + Catalog.MANIFEST) ? readIfSound(other) : Optional.empty();
+            Long size = objects.get(other.prefix() + Catalog.MANIFEST);
+            Optional<Savepoint> manifest = size == null ? Optional.empty() : readIfSound(other, size);
             if (hasJoined && manifest.isEmpty()) {
                 return Optional.empty();
             }
             manifest.ifPresent(it -> it.runs().forEach(run -> needed.add(run.name())));
+            if (manifest.isPresent() && Catalog.isCopiedInAndClaimed(other, names)) {
+                needed.addAll(possibleOriginalsOf(manifest.get(), objects));
+            }
         }
         return Optional.of(needed);
     }
 
-    private Optional<Savepoint> readIfSound(SavepointId other) throws IOException {
+    /**
+     * A job goes on reading files by the names in the manifest that it started from. If a copy has replaced that, the names are lost,
+     * but each such file is exactly as long as one of the copy's.
+     */
+    private static List<String> possibleOriginalsOf(Savepoint copy, Map<String, Long> objects) {
+        Set<Long> sizes = copy.runs().stream().map(SstFile::size).collect(Collectors.toSet());
+        return objects.entrySet().stream()
+                .filter(object -> sizes.contains(object.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private Optional<Savepoint> readIfSound(SavepointId other, long manifestBytes) throws IOException {
         try {
-            return Optional.of(catalog.readManifest(other.prefix() + Catalog.MANIFEST));
+            return Optional.of(catalog.readManifest(other.prefix() + Catalog.MANIFEST, manifestBytes));
         } catch (MalformedException _) {
             return Optional.empty();
         } catch (IOException e) {
