@@ -37,7 +37,8 @@ public final class Stage<K, V> {
         if (hasKeysWithSchemaIds() && (parts.onTimer != null || parts.view != null || !parts.states.isEmpty())) {
             throw new IllegalArgumentException("the keys of stage " + parts.name
                     + " hold a schema's id, so one key may come in different bytes. Emit to an internal topic, and"
-                    + " keep the state, the timers and the view in the next stage");
+                    + " keep the state, the timers and the view in the next stage. If it has stored"
+                    + " state under one named id, give it OneSchemaKeys.of(keyCodec, thatId)");
         }
     }
 
@@ -47,7 +48,7 @@ public final class Stage<K, V> {
     }
 
     private boolean hasKeysWithSchemaIds() {
-        return !parts.isInternal && parts.keyCodec instanceof RemoteSchemaCodec;
+        return !parts.isInternal && parts.keyCodec.readsSeveralSchemas();
     }
 
     public String name() {
@@ -83,6 +84,16 @@ public final class Stage<K, V> {
     /** Whether its Kafka topic holds the rows of a table, which a new job loads whole even if the topic has gained partitions. */
     public boolean readsTable() {
         return !parts.isInternal && (parts.readsTable || parts.takesTombstones);
+    }
+
+    /** Whether its Kafka topic is read as a stream, and a table is made from it too, perhaps through other stages. */
+    public boolean isStreamAndTable() {
+        return parts.isStreamAndTable;
+    }
+
+    /** Whether it is a table for plain joins alone, which never see a row that was deleted before the job began. */
+    public boolean needsOnlyLatestRows() {
+        return parts.needsOnlyLatestRows;
     }
 
     /** Whether its input feeds the table of a join as of event time. The last of its {@link #onLate} functions then passes late rows on. */
@@ -268,6 +279,18 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> readingTable() {
             parts.readsTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#isStreamAndTable}. */
+        public Builder<K, V> beingStreamAndTable() {
+            parts.isStreamAndTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#needsOnlyLatestRows}. */
+        public Builder<K, V> needingOnlyLatestRows() {
+            parts.needsOnlyLatestRows = true;
             return this;
         }
 

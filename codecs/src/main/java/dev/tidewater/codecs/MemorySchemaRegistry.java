@@ -47,6 +47,19 @@ public final class MemorySchemaRegistry extends SchemaRegistry {
     }
 
     @Override
+    synchronized boolean has(String subject, SchemaText schema) throws IOException {
+        requireUp();
+        return subjects.getOrDefault(subject, Set.of()).contains(schema);
+    }
+
+    @Override
+    synchronized Optional<List<Integer>> idsOf(String subject) {
+        List<Integer> ids = new ArrayList<>();
+        subjects.getOrDefault(subject, Set.of()).forEach(version -> ids.add(0, schemas.indexOf(version) + 1));
+        return Optional.of(ids);
+    }
+
+    @Override
     void execute(Runnable task) {
         task.run();
     }

@@ -156,6 +156,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 this::wake);
         inputs.readHopsEvery(committer::hopNanos);
         inputs.guardTombstonesOf(stage -> job.stages().get(stage).takesTombstones());
+        inputs.hideDeletedRowsFrom(stage -> job.stages().get(stage).needsOnlyLatestRows());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         BroadcastCopies broadcasts = BroadcastCopies.of(job, ports, this::wake);
@@ -294,7 +295,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
             case Message.Quit(long nonce) when nonce == facilities.admission().nonce() -> quit(() -> {});
             case Message.ProgressWanted wish when wish.instance().equals(instance()) -> progressRounds.onWanted(wish);
+            case Message.Published word
+            when word.instance().equals(instance()) ->
+                word.pending().forEach(workshop.committer().outputs().inherited()::onPublished);
             case Message.Handover _,
+                    Message.Published _,
                     Message.ProgressWanted _,
                     Message.ExpectMarker _,
                     Message.Challenge _,

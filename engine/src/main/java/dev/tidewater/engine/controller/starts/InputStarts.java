@@ -2,11 +2,11 @@ package dev.tidewater.engine.controller.starts;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.storage.schema.StartKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 
 /**
  * What an operator has said about where inputs start.
@@ -19,15 +19,50 @@ public record InputStarts(Map<String, StartAt> byTopic, Optional<StartAt> forStr
     public Optional<StartAt> of(Stage<?, ?> stage) {
         return stage.isInternal()
                 ? Optional.empty()
-                : Optional.ofNullable(byTopic.get(stage.input())).or(() -> forStreams.filter(_ -> !stage.readsTable()));
+                : Optional.ofNullable(byTopic.get(stage.input())).or(() -> forStreams.filter(_ -> !leavesOut(stage)));
     }
 
-    /** The inputs of a job that have been given a start. */
-    public Set<String> topicsIn(Job job) {
-        return job.stages().stream()
-                .filter(stage -> of(stage).isPresent())
-                .map(Stage::input)
-                .collect(Collectors.toSet());
+    /** Whether a start without a topic has been given, and passes over this stage because it reads a table. */
+    boolean leavesOut(Stage<?, ?> stage) {
+        return forStreams.isPresent()
+                && !byTopic.containsKey(stage.input())
+                && stage.readsTable()
+                && !stage.isStreamAndTable();
+    }
+
+    /**
+     * Why a start that names no topic cannot go for some new stages. A stream that also makes a table would either publish old
+     * results or lack old rows, and only the operator knows which matters. A file or a group names the topics that it has offsets for.
+     */
+    public Optional<String> doubtAbout(List<Stage<?, ?>> stages) {
+        if (forStreams
+                .filter(start -> start instanceof StartAt.Latest || start instanceof StartAt.Time)
+                .isEmpty()) {
+            return Optional.empty();
+        }
+        return stages.stream()
+                .filter(stage -> stage.isStreamAndTable() && !byTopic.containsKey(stage.input()))
+                .findFirst()
+                .map(stage -> ("topic %1$s is a stream, and also makes a table with asTable(), so --start must name it."
+                                + " Add --start %1$s=earliest if the table needs all its records, or else --start %1$s=WHERE")
+                        .formatted(stage.input()));
+    }
+
+    /** By name, for the stages of a job that have been given a start. */
+    public Map<String, StartKind> kindsIn(Job job) {
+        Map<String, StartKind> kinds = new TreeMap<>();
+        job.stages().forEach(stage -> of(stage).ifPresent(start -> kinds.put(stage.name(), kindOf(start))));
+        return kinds;
+    }
+
+    private static StartKind kindOf(StartAt start) {
+        return switch (start) {
+            case StartAt.Earliest _ -> StartKind.EARLIEST;
+            case StartAt.Latest _ -> StartKind.MOVING;
+            case StartAt.Resume _ -> StartKind.RESUME;
+            case StartAt.Time _ -> StartKind.FIXED;
+            case StartAt.Offsets offsets -> offsets.isOfGroup() ? StartKind.MOVING : StartKind.FIXED;
+        };
     }
 
     /** Why it does not fit a job, if it does not. */

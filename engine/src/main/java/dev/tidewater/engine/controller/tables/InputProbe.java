@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.client.Client;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 public final class InputProbe {
     private final LeaderContext context;
     private final TableLoads tables;
+    private final Consumer<String> onWaiting;
     private final Consumer<String> onRefused;
 
     /**
@@ -32,6 +34,7 @@ public final class InputProbe {
             Consumer<String> onRefused) {
         this.context = context;
         this.tables = new TableLoads(context, acceptedTopics, onWaiting, onRefused);
+        this.onWaiting = onWaiting;
         this.onRefused = onRefused;
     }
 
@@ -69,7 +72,7 @@ public final class InputProbe {
             List<Log.Extent> extents,
             Consumer<String> onRefused,
             Runnable then) {
-        sample(ports, obstacle, stage, partitions, extents, onRefused, sample -> {
+        sample(ports, obstacle, stage, partitions, extents, () -> {}, onRefused, sample -> {
             if (stage.readsTable() && sample.showsGrowth(stage.partitioner())) {
                 onRefused.accept(
                         "topic " + stage.input()
@@ -84,7 +87,9 @@ public final class InputProbe {
         Stage<?, ?> stage = context.job().stages().get(number);
         List<Partition> partitions =
                 topology.partitionsOf(number).mapToObj(topology::source).toList();
-        sample(context.ports(), context.obstacle(), stage, partitions, extents, onRefused, sample -> {
+        Runnable onLongRead = () -> onWaiting.accept(
+                Client.PREPARES_TABLE + " " + stage.input() + ": it reads the long history of its first partition");
+        sample(context.ports(), context.obstacle(), stage, partitions, extents, onLongRead, onRefused, sample -> {
             if (stage.readsTable()) {
                 tables.prepare(topology, number, extents, sample, then);
             } else {
@@ -99,6 +104,7 @@ public final class InputProbe {
             Stage<?, ?> stage,
             List<Partition> partitions,
             List<Log.Extent> extents,
+            Runnable onLongRead,
             Consumer<String> onRefused,
             Consumer<KeySample> then) {
         Consumer<KeySample> judge = sample -> sample.betterThan(stage.partitioner())
@@ -114,6 +120,7 @@ public final class InputProbe {
                 partitions,
                 extents,
                 stage.readsTable() ? KeySample.Effort.THOROUGH : KeySample.Effort.QUICK,
+                onLongRead,
                 judge);
     }
 
