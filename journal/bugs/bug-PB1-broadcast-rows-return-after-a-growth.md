@@ -11,4 +11,4 @@ So a worker that loads a row from a key's old partition waits if the key's prese
 
 **Test.** `BroadcastKeysTest.aRowFromBeforeAGrowthIsNotTrustedOnceItsTombstoneMayBeGoneUntilThatIsSentAgain`.
 
-**Cost.** A grown and compacted table whose old rows were never deleted or sent again waits too, as a keyed table does. A transaction's marker counts as a gap. Senders with a partitioner of their own get only the report, and so may a table with too few rows to show its partitioner.
+**Cost.** A grown and compacted table whose old rows were never deleted or sent again waits too, as a keyed table does. Senders with a partitioner of their own get only the report, and so may a table with too few rows to show its partitioner.

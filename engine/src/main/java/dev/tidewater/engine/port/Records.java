@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderEpoch that of every batch that the read has passed, or {@link #NO_EPOCH} if it passed none or they have none
  * @param oversized those of the records that are not whole
  * @param nextRecordBytes if the read stopped at a record that did not fit, a limit that it would fit; otherwise 0
- * @param flaws in order, among the offsets that the read has passed. Only {@link Log#readOn} need list them
+ * @param flaws in order, among the offsets that the read has passed
  * @param headerLengths of each record's headers, which follow its value just as Kafka holds them. It may be empty if none has any
  * @param servingEpoch that of the leader which answered, so equal for two reads only if they are of one replica; or {@link #NO_EPOCH}
  */

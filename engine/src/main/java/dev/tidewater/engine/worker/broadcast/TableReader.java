@@ -47,7 +47,7 @@ final class TableReader<K, V> {
     private final Owner<K, V> owner;
     private final Backoff backoff;
     private long offset;
-    private long recordsRead;
+    private boolean hasMetGaps;
     private long heardMillis;
     private Optional<Problem> pendingSchema = Optional.empty();
 
@@ -70,7 +70,7 @@ final class TableReader<K, V> {
     }
 
     boolean hasMetGaps() {
-        return recordsRead < offset;
+        return hasMetGaps;
     }
 
     Optional<String> failure() {
@@ -104,7 +104,7 @@ final class TableReader<K, V> {
             case Result.Ok<Records>(Records records) -> {
                 backoff.succeeded();
                 heardMillis = ports.loop().wallMillis();
-                recordsRead += records.count();
+                hasMetGaps |= records.flaws().stream().anyMatch(Records.Flaw::isRemoval);
                 passOn(records, 0);
             }
         }
