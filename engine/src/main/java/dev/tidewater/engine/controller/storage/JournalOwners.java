@@ -30,7 +30,7 @@ final class JournalOwners {
         ports.log().describeTopic(context.topics().journal(), described -> {
             switch (described) {
                 case Result.Ok(var topic) ->
-                    ports.tasks().submit(Tasks.Kind.UPKEEP, () -> search(ports.store(), job, topic.id()), then::accept);
+                    ports.tasks().submit(Tasks.Kind.UPKEEP, () -> search(ports.store(), job, topic.id()), then);
                 case Result.Failed(var fault, var detail) -> then.accept(new Result.Failed<>(fault, detail));
             }
         });
