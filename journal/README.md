@@ -63,6 +63,10 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Verdicts on unknown schemas](decisions/schema-verdicts.md)
 - [Asking a schema registry](decisions/schema-registries.md)
 - [Headers, offsets and tombstones](decisions/whole-records.md)
+- [Exact inputs, and one identity for a key](decisions/exact-inputs-and-keys.md)
+- [A late record meets an erasure at the watermark of its own partition](decisions/late-records-and-erasure.md)
+- [A broadcast table has one index, by decoded key](decisions/one-index-for-a-broadcast-table.md)
+- [A table's past is recorded](decisions/the-past-of-a-table.md)
 
 ## Speed
 - [The baseline](runs/baseline.md)
@@ -480,5 +484,38 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [CM2](bugs/bug-CM2-stalls-stop-every-range.md). A few stalled output partitions stopped every range of a worker
 - [CM3](bugs/bug-CM3-commit-too-large-for-a-quota.md). A stall made a commit that was too large for the read quota, so a failover could not end
 - [CM4](bugs/bug-CM4-too-few-replicas-fence-workers.md). A rescale while an output had too few replicas got the old owners fenced
+- [AC1](bugs/bug-AC1-input-exhausts-the-heap.md). One input exhausted each worker's heap
+- [AC2](bugs/bug-AC2-avro-empty-records.md). Nested empty Avro records hung a worker
+- [BK1](bugs/bug-BK1-restored-join-sees-later-rows.md). A job from a savepoint joined its backlog with later rows
+- [BK3](bugs/bug-BK3-start-ignored.md). `--start` was ignored for a stream whose aggregate is a table
+- [CL1](bugs/bug-CL1-output-keys-move.md). An output's keys changed their bytes with the rest of their file
+- [CL2](bugs/bug-CL2-named-ids-split-a-key.md). With named ids, a key's state started afresh under a second id
+- [CL3](bugs/bug-CL3-protobuf-cut-to-fit.md). Protobuf values were cut to the job's types
+- [CL4](bugs/bug-CL4-avro-unit-on-one-side.md). Avro read text as a decimal's bytes
+- [CL5](bugs/bug-CL5-named-ids-change-a-scale.md). Named Avro schemas were not checked for units
+- [CL6](bugs/bug-CL6-broadcast-tombstone-with-a-new-id.md). A broadcast table ignored a tombstone whose key had a schema id that was being looked up
+- [CL7](bugs/bug-CL7-deleted-broadcast-row-returns.md). A deleted row of a broadcast table came back after a restart, if its tombstone spelt the key differently
+- [CL8](bugs/bug-CL8-protobuf-key-gains-a-field.md). A Protobuf key with an unknown field was another key
+- [CL9](bugs/bug-CL9-protobuf-nested-after-a-map.md). A nested message behind a map was taken for its neighbour
+- [CL10](bugs/bug-CL10-serde-outage.md). A serde's closed connection made dead letters
+- [CL11](bugs/bug-CL11-avro-deleted-reference.md). A soft-deleted reference made a record wait for ever
+- [CL12](bugs/bug-CL12-two-versions-of-a-reference.md). Two versions of one Avro reference stopped the job
+- [CL15](bugs/bug-CL15-connect-null-as-default.md). The Connect example turned a NULL into its column's default
+- [JB1](bugs/bug-JB1-deleted-rows-skipped.md). A new job skipped rows that were deleted later
+- [JB2](bugs/bug-JB2-deleted-before-the-first-read.md). `join` lacked a row that was deleted between the job's creation and its first read
+- [JB3](bugs/bug-JB3-broadcast-table-once-too-large.md). A broadcast table that had once been too large stopped its stages even after its rows were deleted
+- [JB4](bugs/bug-JB4-broadcast-table-counts-deleted-rows.md). A broadcast table with two partitions counted its deleted rows
+- [JB5](bugs/bug-JB5-erasure-differs-in-a-backlog.md). With `erasedBy` and allowed lateness, one input gave different invoices in calm and after a restart
+- [JB6](bugs/bug-JB6-rejected-by-a-broadcast-table.md). A record that was rejected after a look at a broadcast table moved the watermark
+- [JB7](bugs/bug-JB7-first-backlog-in-the-test-kit.md). The test kit gave a join's first backlog later rows than a cluster does
+- [JB8](bugs/bug-JB8-erasure-by-a-compacted-table.md). `erasedBy` on a compacted table blocked the job, against the manual and with no word of why
+- [KN3](bugs/bug-KN3-join-at-feature-level-0.md). At feature level 0, a pause gave a `join` wrong rows
+- [KN10](bugs/bug-KN10-raised-retention.md). Raising `delete.retention.ms` hid a missed tombstone
+- [KN11](bugs/bug-KN11-envelope-of-unknown-name.md). A JSON field in an envelope of an unknown name was read as null
+- [KN21](bugs/bug-KN21-growth-in-a-load.md). A growth during the load of a grown table blocked a new job for good
+- [LD2](bugs/bug-LD2-records-before-a-tombstone.md). A function never saw the records of a key that was deleted later
+- [PB1](bugs/bug-PB1-broadcast-rows-return-after-a-growth.md). Deleted rows of a broadcast table came back at a worker's restart, if the table had gained partitions
+- [PB6](bugs/bug-PB6-import-of-a-grown-table.md). A job from an import rejected the older rows of a grown table
+- [PB7](bugs/bug-PB7-added-partition-taken-for-a-load.md). A restore took a table's added partitions for a first load
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).

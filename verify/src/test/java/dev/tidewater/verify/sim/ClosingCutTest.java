@@ -205,7 +205,7 @@ class ClosingCutTest {
     private static boolean hasChanged(StagedChange job) {
         return job.operator.status().stream()
                 .flatMap(status -> status.workers().stream())
-                .anyMatch(worker -> NEW_WORKERS.contains(worker.id()));
+                .anyMatch(worker -> NEW_WORKERS.contains(worker.info().id()));
     }
 
     private static void awaitProblem(StagedChange job, UpgradeProblem code, String words) {
