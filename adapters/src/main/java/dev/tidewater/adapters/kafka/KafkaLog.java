@@ -211,6 +211,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+        io.submit(() -> offsets.findStableEnd(partition, io.onLoop(then)));
+    }
+
+    @Override
     public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
         io.submit(() -> offsets.findFirstSince(partition, millis, io.onLoop(then)));
     }

@@ -23,9 +23,11 @@ import org.apache.kafka.common.requests.ListOffsetsResponse;
 final class OffsetQueries implements SharedRequests.Kind<Long, Long> {
     private final Connections connections;
     private final int replicaId;
+    private final IsolationLevel isolation;
 
     /** @param replicaId a consumer is told the high watermark, and Kafka's debugging tools the end of the leader's log */
-    OffsetQueries(Connections connections, int replicaId) {
+    OffsetQueries(Connections connections, int replicaId, IsolationLevel isolation) {
+        this.isolation = isolation;
         this.replicaId = replicaId;
         this.connections = connections;
     }
@@ -43,8 +45,7 @@ final class OffsetQueries implements SharedRequests.Kind<Long, Long> {
                             .setCurrentLeaderEpoch(query.leader().epoch())
                             .setTimestamp(query.about()));
         }
-        ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(
-                        true, IsolationLevel.READ_UNCOMMITTED)
+        ListOffsetsRequest.Builder request = ListOffsetsRequest.Builder.forConsumer(true, isolation)
                 .setTimeoutMs(Connections.BROKER_TIMEOUT_MILLIS)
                 .setTargetTimes(List.copyOf(topics.values()));
         connections.send(

@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
@@ -22,6 +23,7 @@ final class Offsets {
     private final LeaderCheck leaderCheck;
     private final SharedRequests<Long, Long> queries;
     private final SharedRequests<Long, Long> logEnds;
+    private final SharedRequests<Long, Long> stableEnds;
     private final SharedRequests<Integer, Long> epochEnds;
     private final ReplicationChecks replication;
 
@@ -29,8 +31,12 @@ final class Offsets {
         this.routes = routes;
         this.views = new BrokerViews(connections, timers);
         this.leaderCheck = new LeaderCheck(views::ask);
-        this.queries = new SharedRequests<>(new OffsetQueries(connections, ListOffsetsRequest.CONSUMER_REPLICA_ID));
-        this.logEnds = new SharedRequests<>(new OffsetQueries(connections, ListOffsetsRequest.DEBUGGING_REPLICA_ID));
+        this.queries = new SharedRequests<>(new OffsetQueries(
+                connections, ListOffsetsRequest.CONSUMER_REPLICA_ID, IsolationLevel.READ_UNCOMMITTED));
+        this.logEnds = new SharedRequests<>(new OffsetQueries(
+                connections, ListOffsetsRequest.DEBUGGING_REPLICA_ID, IsolationLevel.READ_UNCOMMITTED));
+        this.stableEnds = new SharedRequests<>(
+                new OffsetQueries(connections, ListOffsetsRequest.CONSUMER_REPLICA_ID, IsolationLevel.READ_COMMITTED));
         this.epochEnds = new SharedRequests<>(new EpochEnds(connections));
         this.replication = new ReplicationChecks(routes, timers, queries, logEnds);
     }
@@ -39,6 +45,7 @@ final class Offsets {
         views.dispatch();
         queries.dispatch();
         logEnds.dispatch();
+        stableEnds.dispatch();
         epochEnds.dispatch();
     }
 
@@ -48,6 +55,10 @@ final class Offsets {
 
     void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
         routes.find(partition, Answers.onOk(then, leader -> end(leader, routes.watching(then))));
+    }
+
+    void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+        routes.find(partition, Answers.onOk(then, leader -> confirmedEnd(stableEnds, leader, routes.watching(then))));
     }
 
     void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
@@ -89,8 +100,12 @@ final class Offsets {
 
     /** Every record that was acknowledged before this call is before the answer, in this leader's log. */
     void end(Leader leader, Consumer<Result<Long>> then) {
+        confirmedEnd(queries, leader, then);
+    }
+
+    private void confirmedEnd(SharedRequests<Long, Long> ends, Leader leader, Consumer<Result<Long>> then) {
         leaderCheck.confirm(
-                leader, Answers.onOk(then, _ -> queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then)));
+                leader, Answers.onOk(then, _ -> ends.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, then)));
     }
 
     /** @see EpochEnds */

@@ -36,6 +36,11 @@ public interface InputLog {
     /** The end that {@link JournalLog#extent} would find, for callers that ask in every round. The calls of one step share their requests. */
     void confirmEnd(Partition partition, Consumer<Result<Long>> then);
 
+    /** How far a reader can come just now. That is the end, or where the first transaction begins that is still open. */
+    default void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+        confirmEnd(partition, then);
+    }
+
     /** For at least how many milliseconds the writes that a topic's leaders hold now wait for followers. It fails if that is over a second. */
     void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then);
 
@@ -44,7 +49,7 @@ public interface InputLog {
 
     /**
      * Finds the first record that is stamped at this time or later, or {@link Long#MAX_VALUE} if there is none yet. In a log that
-     * keeps no stamps, no record is ever older.
+     * keeps no stamps, no record is ever older. Kafka also counts aborted records and the markers of transactions.
      */
     void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then);
 }

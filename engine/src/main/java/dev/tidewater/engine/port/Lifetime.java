@@ -247,6 +247,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+            outer.log().findStableEnd(partition, whileAlive(then));
+        }
+
+        @Override
         public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
             outer.log().findFirstSince(partition, millis, whileAlive(then));
         }

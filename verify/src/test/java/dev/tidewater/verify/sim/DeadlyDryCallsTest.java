@@ -123,6 +123,28 @@ class DeadlyDryCallsTest extends StagedCounts {
     }
 
     @Test
+    void aHangInAPartitionThatTheInputHasGainedIsNotRepeatedForEver() {
+        int partitions = IntStream.iterate(2, count -> count + 1)
+                .filter(count -> scenario.partitionOf(EVE, count) > 0)
+                .findFirst()
+                .orElseThrow();
+        cluster.kafka().grow(INPUT, partitions);
+        pass(60);
+        fate.set(this::hang);
+        long nowMillis = world.timeline().wallMillis();
+        Entry record = new Entry(Codecs.STRING.encode(EVE), Codecs.LONG.encode(nowMillis), List.of());
+
+        cluster.kafka()
+                .partitions(INPUT)
+                .get(scenario.partitionOf(EVE, partitions))
+                .produce(List.of(record), nowMillis, 0);
+        pass(300);
+
+        assertThat(restarts).as("each of the two workers may meet it once").isBetween(1, 2);
+        assertThat(problems()).anyMatch(problem -> problem.contains("hung on the record at offset 0"));
+    }
+
+    @Test
     void aRangeThatHasOnlyQueuedTheRecordIsKeptFromHangingToo() {
         String other = keyOfTheOtherRange();
         failingKey.set(other);

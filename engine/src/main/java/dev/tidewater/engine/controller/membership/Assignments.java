@@ -10,6 +10,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.HungCall;
@@ -264,11 +265,20 @@ public final class Assignments {
                         call.build().equals(member.code().build()) ? Stream.of(call) : call.remainder().stream())
                 .filter(call -> call.site().isView()
                         || grants.stream()
-                                .anyMatch(grant -> state.layout()
-                                        .locate(grant.range().partition())
-                                        .equals(call.site().partition())))
+                                .anyMatch(grant ->
+                                        reads(grant.range(), call.site().partition())))
                 .distinct()
                 .toList();
+    }
+
+    /** Once its input has grown, a range reads other partitions than its home. */
+    private boolean reads(Range range, Partition partition) {
+        JobTopology layout = state.layout();
+        Partition home = layout.locate(range.partition());
+        return home.equals(partition)
+                || (home.topic().equals(partition.topic())
+                        && layout.readersOf(layout.stageOf(range.partition()), partition.index())
+                                .anyMatch(reader -> reader == range.partition()));
     }
 
     private Grant grantOf(EpochState tenure) {

@@ -158,23 +158,14 @@ public final class InputSurvey {
                 onRefused.accept(
                         "--start %s=resume is for a change of the graph, in which a new stage replaces a dropped one. Give another start"
                                 .formatted(partitions.getFirst().topic()));
-            case StartAt.Latest _ ->
-                then.accept(extents.stream().map(Log.Extent::end).toList());
+            case StartAt.Latest _ -> askWithin(partitions, extents, ports.log()::findStableEnd, then);
             case StartAt.Time(long millis)
             when millis > ports.log().nowMillis() ->
                 onRefused.accept(
                         "--start gives topic %s the time %s, which is yet to come. Give an earlier one, or latest"
                                 .formatted(partitions.getFirst().topic(), Instant.ofEpochMilli(millis)));
             case StartAt.Time(long millis) ->
-                this.<Long>askEach(
-                        partitions.size(),
-                        (index, answer) -> ports.log().findFirstSince(partitions.get(index), millis, answer),
-                        firsts -> then.accept(IntStream.range(0, firsts.size())
-                                .mapToObj(index -> Math.clamp(
-                                        firsts.get(index),
-                                        extents.get(index).start(),
-                                        extents.get(index).end()))
-                                .toList()));
+                askWithin(partitions, extents, new FirstRecordSince(ports.log(), millis)::find, then);
             case StartAt.Offsets offsets ->
                 GivenOffsets.lookUp(
                         ports,
@@ -189,6 +180,22 @@ public final class InputSurvey {
                                                 offsets.source()
                                                         + " has several offsets for one partition. Such a file is for a start --from-savepoint")));
         }
+    }
+
+    private void askWithin(
+            List<Partition> partitions,
+            List<Log.Extent> extents,
+            BiConsumer<Partition, Consumer<Result<Long>>> question,
+            Consumer<List<Long>> then) {
+        this.<Long>askEach(
+                partitions.size(),
+                (index, answer) -> question.accept(partitions.get(index), answer),
+                offsets -> then.accept(IntStream.range(0, offsets.size())
+                        .mapToObj(index -> Math.clamp(
+                                offsets.get(index),
+                                extents.get(index).start(),
+                                extents.get(index).end()))
+                        .toList()));
     }
 
     private JobTopology.Input inputOf(Stage<?, ?> stage, Log.TopicInfo info) {
