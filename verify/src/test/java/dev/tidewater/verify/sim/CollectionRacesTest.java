@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,9 @@ class CollectionRacesTest {
             }
             return call(ports.log(), method, arguments);
         }));
+        // Between bursts a range may have flushed everything, and its sample then needs no journal.
+        trickle();
+        world.timeline().runFor(2 * Timeline.SECONDS);
         var _ = cluster.addWorker("newer");
 
         keepBusy((int) scenario.settings().failureTimeout().multipliedBy(4).toSeconds());
@@ -193,6 +197,11 @@ class CollectionRacesTest {
             }
             world.timeline().runFor(Timeline.SECONDS);
         }
+    }
+
+    private void trickle() {
+        IntStream.range(0, KEYS).forEach(key -> send("k" + key));
+        world.timeline().after(20 * Timeline.MILLIS, this::trickle);
     }
 
     private void send(String key) {

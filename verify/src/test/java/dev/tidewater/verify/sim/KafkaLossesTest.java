@@ -196,16 +196,8 @@ class KafkaLossesTest extends StagedCounts {
 
     @Test
     void aJournalThatIsLostAfterAnOrderlyStopCanBeReplacedByGoingBack() {
-        int events = (int) (3 * scenario.settings().snapshotAge().toSeconds());
+        int events = (int) (3 * scenario.settings().snapshotAge().toSeconds()) + 7;
         count(events);
-        // The last seven events are to follow a snapshot, whenever that comes.
-        for (List<String> runs = cluster.store().runs();
-                runs.containsAll(cluster.store().runs());
-                events++) {
-            count(1);
-        }
-        count(7);
-        events += 7;
         stopInOrderAndLoseTheJournal();
 
         assertThat(problems()).anyMatch(problem -> problem.contains("--go-back"));
@@ -231,8 +223,16 @@ class KafkaLossesTest extends StagedCounts {
 
     @Test
     void aBusyRangeGoesBackToItsLastSnapshotAndCountsEachEventOnce() {
-        int events = (int) (10 * scenario.settings().snapshotAge().toSeconds()) + 7;
+        int events = (int) (10 * scenario.settings().snapshotAge().toSeconds());
         count(events);
+        // The last seven events are to follow a snapshot, whenever that comes.
+        for (List<String> runs = cluster.store().runs();
+                runs.containsAll(cluster.store().runs());
+                events++) {
+            count(1);
+        }
+        count(7);
+        events += 7;
         cluster.kafka().empty(Cluster.TOPICS.journal());
         pass(10);
         restart(cluster.workers());
