@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.port.Partition;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -37,6 +39,20 @@ class DeletedRowsTest {
             startOneWorker();
 
             assertHealthyWith(1L, 0L);
+        }
+
+        @Test
+        void blocksIfATombstoneExpiresBetweenTheSortOfAGrownTopicAndItsLoad() {
+            String key = keyIn(1, 2);
+            setRow(key, 1);
+            cluster.kafka().grow(ROWS, 2);
+            setRow(key, null);
+            cluster.controllers().forEach(cluster::boot);
+            pass(30);
+            cluster.kafka().partitions(ROWS).get(1).compactByKey(Long.MAX_VALUE);
+            startOneWorker();
+
+            assertBlockedAtAGap();
         }
 
         @Test
@@ -100,6 +116,24 @@ class DeletedRowsTest {
     class APlainJoin extends StagedRows {
         APlainJoin() {
             super(JoinWaitsTest.joining());
+        }
+
+        @Test
+        void givesAnEventARowThatChangesWhileAGrownTableIsSorted() {
+            String key = keyIn(1, 2);
+            setRow(key, 1);
+            cluster.kafka().grow(ROWS, 2);
+            AtomicBoolean isSent = new AtomicBoolean();
+            cluster.tap((_, ports) -> LogTap.around(ports, (method, arguments) -> {
+                if (method.startsWith("read") && ((Partition) arguments[0]).topic().equals(ROWS) && !isSent.getAndSet(true)) {
+                    write(INPUT, key, 0, nowMillis() + 10);
+                    write(ROWS, key, 2, nowMillis() + 1_000);
+                }
+                return true;
+            }));
+            startOneWorker();
+
+            assertHealthyWith(1L);
         }
 
         @Test

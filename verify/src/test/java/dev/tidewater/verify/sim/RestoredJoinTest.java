@@ -70,11 +70,22 @@ class RestoredJoinTest extends StagedRows {
         only(INPUT).trim(1);
         startOneWorker();
         SavepointId saved = saveAndLoseTheJob();
-        lookUp("ann");
+        write(INPUT, "ann", 0, nowMillis() - DAY_MILLIS);
         setRow("ann", 1);
         restore(saved, false);
 
         assertHealthyWith(1L);
+    }
+
+    @Test
+    void aStreamThatHadBeenQuietStillSeesTheRowsOfItsTime() {
+        setRow("ann", 1);
+        startOneWorker();
+        SavepointId saved = saveAndLoseTheJob();
+        sendBacklog();
+        restore(saved, false);
+
+        assertHealthyWith(1L, 2L, 0L);
     }
 
     @Test

@@ -65,7 +65,7 @@ final class LoadedTables {
             past = past.withRetention(saved.retention()).withAcceptedGaps(saved.acceptedGaps());
         }
         boolean isLoadedAgain = IntStream.range(0, topology.inputs().size())
-                .anyMatch(stream -> stateOf(stream).awaits().contains(stage) && !hasItsTables(stream));
+                .anyMatch(stream -> stateOf(stream).awaits().contains(stage) && !tablesOf(stream).stream().allMatch(starts::goesOn));
         if (!isLoadedAgain && saved.loadStartMillis().isPresent()) {
             past = past.withLoadStart(saved.loadStartMillis().get());
         }
@@ -74,13 +74,16 @@ final class LoadedTables {
     }
 
     private boolean hasItsTables(int stream) {
-        List<Integer> awaited = stateOf(stream).awaits();
-        List<Integer> tables = awaited.stream()
-                .filter(stage -> starts.modes().get(stage) != StageStart.Mode.INTERNAL)
-                .toList();
-        return !awaited.isEmpty()
+        List<Integer> tables = tablesOf(stream);
+        return !stateOf(stream).awaits().isEmpty()
                 && tables.stream().allMatch(starts::goesOn)
                 && savedPastOf(stream).hasBegun().orElseGet(() -> offsetsShowItBegun(stream, tables));
+    }
+
+    private List<Integer> tablesOf(int stream) {
+        return stateOf(stream).awaits().stream()
+                .filter(stage -> starts.modes().get(stage) != StageStart.Mode.INTERNAL)
+                .toList();
     }
 
     /** For a savepoint with no record. An import may start anywhere, so it must also be past the start of the tables. */

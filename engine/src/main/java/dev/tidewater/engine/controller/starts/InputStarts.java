@@ -32,11 +32,11 @@ public record InputStarts(Map<String, StartAt> byTopic, Optional<StartAt> forStr
 
     /**
      * Why a start that names no topic cannot go for some new stages. A stream that also makes a table would either publish old
-     * results or lack old rows, and only the operator knows which matters. A file or a group names the topics that it has offsets for.
+     * results or lack old rows, and only the operator knows which matters.
      */
     public Optional<String> doubtAbout(List<Stage<?, ?>> stages) {
         if (forStreams
-                .filter(start -> start instanceof StartAt.Latest || start instanceof StartAt.Time)
+                .filter(start -> !(start instanceof StartAt.Earliest || start instanceof StartAt.Resume))
                 .isEmpty()) {
             return Optional.empty();
         }

@@ -54,6 +54,7 @@ final class KeyHistory {
     private final TopicHistory topic;
     private final EarlierCounts key;
     private final Map<Integer, Home> homes = new TreeMap<>();
+    private final Map<Integer, Long> firstsInKafka = new TreeMap<>();
     private @Nullable Version newest;
     private boolean isTied;
 
@@ -70,6 +71,9 @@ final class KeyHistory {
             versions.removeLast();
         }
         versions.add(version);
+        if (!isInOlderPart(version)) {
+            firstsInKafka.putIfAbsent(version.partition(), version.offset());
+        }
     }
 
     /** Works backwards from the newest record. */
@@ -140,6 +144,11 @@ final class KeyHistory {
     /** Whether the key's range will read a newer record from Kafka than all that it is given beforehand. */
     boolean goesOnInKafka() {
         return !isInOlderPart(newest());
+    }
+
+    /** If it {@linkplain #goesOnInKafka goes on}: at which offset of the newest record's partition. */
+    long firstOffsetInKafka() {
+        return Objects.requireNonNull(firstsInKafka.get(newest().partition()));
     }
 
     /**

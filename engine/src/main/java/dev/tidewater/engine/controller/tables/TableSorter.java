@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.tables;
 
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.EarlierCounts;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
@@ -49,19 +50,19 @@ final class TableSorter implements AutoCloseable {
     private final Stage<?, ?> stage;
     private final SstSorter sorter;
     private final TopicHistory topic;
-    private final boolean keepsReplacedRows;
+    private final boolean guardsTombstones;
+    private final InputState input;
 
-    /** By partition: the leader epoch that it was read in, where its last gap ends, and the tombstones that delete rows of its file. */
-    private final Map<Integer, Integer> servingEpochs = new HashMap<>();
-
+    /** By partition: where its last gap ends, and the tombstones that delete rows of its file. */
     private final Map<Integer, Long> cleanedUntil = new HashMap<>();
     private final Map<Integer, PendingTombstones> pending = new HashMap<>();
     private final CellWriter cells = new CellWriter();
     private final CellReader cell = new CellReader();
 
     /** @param guardsTombstones whether every worker knows of {@link PendingTombstones} */
-    TableSorter(Stage<?, ?> stage, TopicHistory topic, SstSorter sorter, boolean guardsTombstones) {
-        this.keepsReplacedRows = guardsTombstones && !stage.needsOnlyLatestRows();
+    TableSorter(Stage<?, ?> stage, TopicHistory topic, SstSorter sorter, InputState input, boolean guardsTombstones) {
+        this.guardsTombstones = guardsTombstones;
+        this.input = input;
         this.stage = stage;
         this.topic = topic;
         this.sorter = sorter;
@@ -82,7 +83,6 @@ final class TableSorter implements AutoCloseable {
             topic.onGap(partition, gap.from());
             cleanedUntil.put(partition, gap.until());
         });
-        servingEpochs.put(partition, records.servingEpoch());
         for (int i = 0; i < records.count(); i++) {
             long offset = records.offsets()[i];
             byte[] key = keyOf(records, i);
@@ -179,13 +179,13 @@ final class TableSorter implements AutoCloseable {
             KeyHistory key = rankedHistory();
             if (key.goesOnInKafka() && stage.acceptsCompaction()) {
                 KeyHistory.Version newest = key.newest();
-                if (!keepsReplacedRows || mayExpireAnyTime(newest)) {
+                boolean isNeverSeen = stage.needsOnlyLatestRows() && key.firstOffsetInKafka() < input.backlogEndOf(newest.partition());
+            if (!guardsTombstones || isNeverSeen || mayExpireAnyTime(newest)) {
                     return;
                 }
                 if (newest.isTombstone() && offset < topic.olderPartEnd(partition)) {
-                    int epoch = servingEpochs.getOrDefault(newest.partition(), Records.NO_EPOCH);
                     pending.merge(
-                            newest.partition(), PendingTombstones.at(newest.offset(), epoch), PendingTombstones::and);
+                            newest.partition(), PendingTombstones.ofUnknownAgeAt(newest.offset()), PendingTombstones::and);
                 }
             }
             place(counts.presentPartition(), key.rankOf(partition, offset), partition, offset);

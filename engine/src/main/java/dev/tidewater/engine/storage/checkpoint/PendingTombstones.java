@@ -17,6 +17,11 @@ public record PendingTombstones(
         return new PendingTombstones(offset, offset + 1, servingEpoch);
     }
 
+    /** For a tombstone whose row is in another partition. The cleaner may have passed it and left no trace, so any replica may lose it. */
+    public static PendingTombstones ofUnknownAgeAt(long offset) {
+        return at(offset, SEVERAL_LEADERS);
+    }
+
     /** Empty once a range has passed them all. */
     public static Optional<PendingTombstones> leftAt(long position, Optional<PendingTombstones> pending) {
         return pending.isPresent() && pending.get().until > position ? pending : Optional.empty();

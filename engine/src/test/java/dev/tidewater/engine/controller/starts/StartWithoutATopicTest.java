@@ -55,11 +55,14 @@ class StartWithoutATopicTest {
 
     @ParameterizedTest
     @MethodSource("streams")
-    void offsetsHoldForAStreamThatAlsoMakesATable(TableMaker table) {
+    void offsetsHoldForAStreamThatAlsoMakesATableOnceThatIsNamed(TableMaker table) {
         Job job = joining(table);
 
-        assertThat(bare(FILE).kindsIn(job).keySet()).containsExactlyInAnyOrder("questions", "rows");
-        assertThat(bare(FILE).doubtAbout(job.stages())).isEmpty();
+        InputStarts named = new InputStarts(Map.of("rows", FILE), Optional.of(FILE));
+
+        assertThat(bare(FILE).doubtAbout(job.stages())).get().asString().contains("--start rows=WHERE");
+        assertThat(named.kindsIn(job).keySet()).containsExactlyInAnyOrder("questions", "rows");
+        assertThat(named.doubtAbout(job.stages())).isEmpty();
     }
 
     @ParameterizedTest
