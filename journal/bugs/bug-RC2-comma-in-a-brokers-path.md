@@ -1,15 +1,13 @@
-# RC2. A local broker takes a path with a comma for two
+# RC2. A comma in a broker's path scattered its data
 
-**Open.** Rank 3, outage. One of several brokers stops with a `NoSuchFileException` for `log/meta.properties`, which does not name the cause. A lone broker starts, but its data is not in the directory that it was given. Choose a path with no comma.
+**Fixed.** Found in an outside test of d85756c7.
 
-## How it showed
-Three of [the release checks of 0.2](../runs/promise-checks.md#the-release-checks-of-02) had a comma in their names, and so in their directories. Their brokers stopped at every start. Those runs now have other names.
+**How it showed.** After a restart from another working directory, 461 of 1,000 acknowledged records were left.
 
-## Cause
-`BrokerSettings` gives the path to Kafka as `log.dirs`, which is a list. Kafka creates a directory for each half, the second of them under the working directory. The broker then looks for its files at the whole path.
+**Cause.** Kafka reads `log.dirs` as a list, and the piece after the comma is a relative path.
 
-## Design for a fix
-The broker would refuse such a path before it writes anything, and say why.
+**Fix.** `CommaPaths` refuses such a path before anything is written. If the broker already has data, the refusal gives the `--set log.dirs` that reaches all of it, and that is accepted only if every directory in it is formatted.
 
-## Test
-It has none yet. A first attempt expected a lone broker to stop too, and showed that it starts.
+**Test.** `CommaPathsTest`.
+
+**Cost.** Such a broker needs that option from now on. `up` cannot pass it, so its broker must be started by hand.

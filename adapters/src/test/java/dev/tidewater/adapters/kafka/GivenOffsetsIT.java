@@ -12,8 +12,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Offsets that a job would start from are refused if they may not be the ones that the operator means. */
 class GivenOffsetsIT {
+    private static final long STAMP_MILLIS = System.currentTimeMillis();
+
     private static KafkaFixture kafka;
 
     @BeforeAll
@@ -85,6 +89,46 @@ class GivenOffsetsIT {
             assertThatThrownBy(() -> translator.requireOriginal(other, id))
                     .hasMessageContaining("is not the topic that the job has read");
         }
+    }
+
+    @Test
+    void anOffsetBesideAGapIsTranslatedOnlyIfTheMirrorHasNothingInIt() throws Exception {
+        // To a reader, a marker leaves the same gap as a record that compaction has removed.
+        String original = topicOf("a", "b");
+        String faithful = topicOf("ab");
+        String uncleaned = topicOf("axb");
+        try (MirrorTranslator translator = new MirrorTranslator(kafka.config, kafka.config)) {
+            assertThat(translator.translate(original, faithful, 0, 2)).isEqualTo(1);
+            assertThatThrownBy(() -> translator.translate(original, uncleaned, 0, 2))
+                    .hasMessageContaining("Compaction");
+            assertThatThrownBy(() -> translator.translate(original, topicOf("aab"), 0, 1))
+                    .hasMessageContaining("different numbers of records");
+
+            kafka.admin
+                    .deleteRecords(Map.of(new TopicPartition(original, 0), RecordsToDelete.beforeOffset(1)))
+                    .all()
+                    .get();
+            assertThatThrownBy(() -> translator.translate(original, uncleaned, 0, 1))
+                    .hasMessageContaining("Compaction");
+            assertThat(translator.translate(original, topicOf("b"), 0, 1)).isZero();
+        }
+    }
+
+    /** Each letter of a transaction is a record, and all have one timestamp. */
+    private static String topicOf(String... transactions) {
+        String topic = kafka.createTopic(1);
+        try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
+            producer.initTransactions();
+            for (String letters : transactions) {
+                producer.beginTransaction();
+                for (String letter :
+                        letters.chars().mapToObj(Character::toString).toList()) {
+                    var _ = producer.send(new ProducerRecord<>(topic, 0, STAMP_MILLIS, letter, letter));
+                }
+                producer.commitTransaction();
+            }
+        }
+        return topic;
     }
 
     private static KafkaConsumer<String, String> member(String topic) {

@@ -59,7 +59,7 @@ final class RecordSkipper {
                 .log()
                 .estimateEnds(
                         input.topic(),
-                        input.partitions(),
+                        input.topicPartitions(),
                         result -> then.accept(
                                 switch (result) {
                                     case Result.Ok<List<Position>>(List<Position> ends) ->

@@ -95,12 +95,13 @@ public final class Cut {
     }
 
     /** Goes through the same steps and pauses nothing, to learn whether the later stages would drain in time. */
-    static void rehearse(LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
-rehearse(firstStages(context.job().stages().size()), context, roster, timeout, then);
-}
+    static void rehearse(
+            LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
+        rehearse(firstStages(context.job().stages().size()), context, roster, timeout, then);
+    }
 
-/** The same with these visits. It can fail as {@link #stepOf} does. */
-public static void rehearse(
+    /** The same with these visits. It can fail as {@link #stepOf} does. */
+    public static void rehearse(
             List<Visit> visits,
             LeaderContext context,
             HeartbeatTracker roster,

@@ -17,9 +17,29 @@ import java.util.stream.IntStream;
  * and blocked until it has followed any others.
  *
  * @param extents by partition id
+ * @param topicExtents by stage, those of all its topic's partitions, whether they are homes or not
  * @param followsGrowth whether a stage may keep its homes only because its state cannot be moved to the topic's present partitions
  */
-public record KeptHomes(Job job, JobTopology layout, List<Log.Extent> extents, boolean followsGrowth) {
+public record KeptHomes(
+        Job job,
+        JobTopology layout,
+        List<Log.Extent> extents,
+        List<List<Log.Extent>> topicExtents,
+        boolean followsGrowth) {
+    /** With a home for every partition. */
+    public KeptHomes(Job job, JobTopology layout, List<Log.Extent> extents, boolean followsGrowth) {
+        this(
+                job,
+                layout,
+                extents,
+                IntStream.range(0, layout.inputs().size())
+                        .mapToObj(stage -> layout.partitionsOf(stage)
+                                .mapToObj(extents::get)
+                                .toList())
+                        .toList(),
+                followsGrowth);
+    }
+
     /** Those that a stage's parts read by. The job may have followed others since it was cut. */
     static List<Growth> growthsIn(List<Checkpoint> parts, JobTopology layout, int stage) {
         return parts.stream().filter(part -> layout.stageOf(part.range().partition()) == stage).findFirst().stream()
@@ -85,7 +105,7 @@ public record KeptHomes(Job job, JobTopology layout, List<Log.Extent> extents, b
                 .mapToObj(id -> extents.get(
                         layout.partitionOf(kept.stageOf(id), kept.ids().indexOf(id))))
                 .toList();
-        return new KeptHomes(job, kept, ofHomes, followsGrowth);
+        return new KeptHomes(job, kept, ofHomes, topicExtents, followsGrowth);
     }
 
     private IntStream grownStages(Savepoint savepoint) {

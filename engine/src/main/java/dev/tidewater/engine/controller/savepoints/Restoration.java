@@ -163,7 +163,7 @@ public final class Restoration {
                         origin,
                         mirrors,
                         layout,
-                        extents,
+                        homes.topicExtents(),
                         new Repeats(context, site, layout),
                         crew,
                         refuse,

@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -76,7 +77,7 @@ final class StageStart {
 
     private Optional<Long> copiedSinceMillis = Optional.empty();
 
-    /** @param extents of this stage's partitions */
+    /** @param extents of all the partitions of this stage's topic */
     StageStart(
             Savepoint savepoint,
             int number,
@@ -132,7 +133,7 @@ final class StageStart {
     }
 
     int partitions() {
-        return extents.size();
+        return layout.inputs().get(number).partitions();
     }
 
     Log.Extent extentOf(int partition) {
@@ -208,7 +209,11 @@ final class StageStart {
 
     /** One sentence for each partition that lacks a saved offset or, in another topic, its beginning. */
     List<String> losses() {
-        return IntStream.range(0, mode == Mode.INTERNAL || mode == Mode.MIRROR ? 0 : partitions())
+        return IntStream.range(
+                        0,
+                        mode == Mode.INTERNAL || mode == Mode.MIRROR
+                                ? 0
+                                : layout.inputs().get(number).topicPartitions())
                 .mapToObj(this::lossIn)
                 .flatMap(Optional::stream)
                 .toList();
@@ -221,7 +226,7 @@ final class StageStart {
                             .formatted(sourceOf(partition).topic(), partition, extent.start() - 1))
                     .filter(_ -> extent.start() > 0);
         }
-        return saved.lossIn(sourceOf(partition).topic(), partition, extent.start(), extent.end());
+        return saved.lossIn(layout.inputs().get(number).topic(), partition, extent.start(), extent.end());
     }
 
     /** All of the stage's saved runs. */
@@ -276,9 +281,26 @@ final class StageStart {
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
                     return resumed.withReadEnds(readEndsOf(partition))
                             .stoppingBefore(futureRecordsOf(partition))
-                            .withAdded(part.added());
+                            .withAdded(part.added().stream()
+                                    .map(added -> withinLog(part, added))
+                                    .toList());
                 })
                 .toList();
+    }
+
+    /** Treats a source that a growth has added as {@link #keptParts} does a home. */
+    private AddedSource withinLog(Checkpoint part, AddedSource added) {
+        int partition = added.source().partition();
+        if (lossIn(partition).isEmpty()) {
+            return added;
+        }
+        boolean hasItsTail = saved.offsetsOfAllSourcesIn(partition).getMax()
+                <= extentOf(partition).end();
+        Checkpoint moved = part.in(added.source())
+                .withOffsets(offset -> nearestInLog(partition, offset))
+                .withUnreadSince(0, 0)
+                .withReadEnds(hasItsTail ? added.position().readEnds() : List.of());
+        return new AddedSource(added.source(), moved.source());
     }
 
     /** A new partition's parts, over the runs that hold its keys. It is cut only where offsets or watermarks differ. */

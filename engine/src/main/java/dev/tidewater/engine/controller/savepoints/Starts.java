@@ -103,7 +103,7 @@ final class Starts {
             Origin origin,
             Map<Integer, MirrorOffsets> mirrors,
             JobTopology layout,
-            List<Log.Extent> extents,
+            List<List<Log.Extent>> extentsByStage,
             Repeats repeats,
             SharedRewrite.Crew crew,
             Consumer<String> refuse,
@@ -144,7 +144,7 @@ final class Starts {
             } else {
                 mode = StageStart.Mode.RESUME;
             }
-            List<Log.Extent> own = layout.partitionsOf(i).mapToObj(extents::get).toList();
+            List<Log.Extent> own = extentsByStage.get(i);
             starts.stages.add(new StageStart(
                     savepoint, i, stages.get(i), layout, mode, own, Optional.ofNullable(mirrors.get(i))));
         }

@@ -98,7 +98,7 @@ public final class FilePool {
             }
             manifest.ifPresent(it -> it.runs().forEach(run -> needed.add(run.name())));
             if (manifest.isPresent() && Catalog.isCopiedInAndClaimed(other, names)) {
-                needed.addAll(possibleOriginalsOf(manifest.get(), objects));
+                needed.addAll(possibleOriginalsOf(manifest.get(), store.sizes(id.poolPrefix())));
             }
         }
         return Optional.of(needed);

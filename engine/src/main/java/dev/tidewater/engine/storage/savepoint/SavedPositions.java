@@ -1,10 +1,14 @@
 package dev.tidewater.engine.storage.savepoint;
 
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,6 +19,9 @@ public final class SavedPositions {
 
     private final List<List<LeaderEpochEnd>> readEnds = new ArrayList<>();
 
+    /** By partition, those of the sources that growths have added. */
+    private final Map<Integer, List<Long>> addedOffsets = new TreeMap<>();
+
     public SavedPositions(Savepoint savepoint, int stage) {
         for (int partition = 0; partition < savepoint.inputs().get(stage).partitions(); partition++) {
             NavigableMap<Integer, SlicePosition> byHash = new TreeMap<>();
@@ -22,12 +29,29 @@ public final class SavedPositions {
                     .flatMap(part -> part.segments().stream())
                     .forEach(segment -> byHash.put(segment.slice().from(), segment));
             partitions.add(byHash);
+            savepoint.partsOf(stage, partition).forEach(this::noteAddedSources);
             readEnds.add(LeaderEpochEnd.from(
                     0,
                     savepoint.partsOf(stage, partition).stream()
                             .flatMap(part -> part.source().readEnds().stream())
                             .toList()));
         }
+    }
+
+    private void noteAddedSources(Checkpoint part) {
+        for (AddedSource added : part.added()) {
+            List<Long> offsets = addedOffsets.computeIfAbsent(added.source().partition(), _ -> new ArrayList<>());
+            part.in(added.source()).segments().forEach(segment -> offsets.add(segment.offset()));
+        }
+    }
+
+    /** Where keys go on in a partition, whether it is their home or a growth has brought them there. */
+    public LongSummaryStatistics offsetsOfAllSourcesIn(int partition) {
+        List<Long> offsets = new ArrayList<>(addedOffsets.getOrDefault(partition, List.of()));
+        if (partition < partitions() || offsets.isEmpty()) {
+            offsets.addAll(List.of(firstUnread(partition), furthest(partition)));
+        }
+        return offsets.stream().mapToLong(Long::longValue).summaryStatistics();
     }
 
     /** How many the stage had. */
@@ -87,8 +111,9 @@ public final class SavedPositions {
      * What it costs to go on in a partition that now runs from {@code start} to {@code end}, if that leaves out a saved offset.
      */
     public Optional<String> lossIn(String topic, int partition, long start, long end) {
-        long first = firstUnread(partition);
-        long furthest = furthest(partition);
+        LongSummaryStatistics offsets = offsetsOfAllSourcesIn(partition);
+        long first = offsets.getMin();
+        long furthest = offsets.getMax();
         List<String> losses = new ArrayList<>();
         if (first < start) {
             losses.add("offsets %d to %d were deleted unread, and are never processed".formatted(first, start - 1));

@@ -68,7 +68,7 @@ final class InputProblems {
         String command = reset(input.stage(), "earliest");
         String text =
                 what + ". The job's offsets mean nothing in the new topic. To go on with it, make sure that it has "
-                        + input.partitions() + " partitions as before, and run '" + command + "'";
+                        + input.topicPartitions() + " partitions as before, and run '" + command + "'";
         return InputProblem.INPUT_RECREATED.of(input.topic(), text).withRemedy(command);
     }
 
