@@ -135,10 +135,10 @@ class ClosingCutTest {
 
         job.offer(holding("second", isWindow), List.of("first"), InputStarts.NONE, NEW_WORKERS);
         awaitProblem(job, UpgradeProblem.GRAPH_CHANGE_REFUSED, "add --drop first:held");
-        assertThat(hasChanged(job)).isFalse();
+        assertThat(job.hasChanged()).isFalse();
 
         job.offer(holding("second", isWindow), List.of("first", "first:held"), InputStarts.NONE, List.of());
-        job.await("the change", () -> hasChanged(job));
+        job.await("the change", job::hasChanged);
     }
 
     @Test
@@ -189,7 +189,7 @@ class ClosingCutTest {
     }
 
     private void assertOneBillEach(StagedChange job) {
-        job.await("the change", () -> hasChanged(job));
+        job.await("the change", job::hasChanged);
         job.world.timeline().runFor(2 * Timeline.SECONDS);
         isSending = false;
         job.await("every bill", () -> job.bills.size() >= uses);
@@ -200,12 +200,6 @@ class ClosingCutTest {
                         .sorted()
                         .toList())
                 .isEqualTo(IntStream.rangeClosed(1, uses).boxed().toList());
-    }
-
-    private static boolean hasChanged(StagedChange job) {
-        return job.operator.status().stream()
-                .flatMap(status -> status.workers().stream())
-                .anyMatch(worker -> NEW_WORKERS.contains(worker.id()));
     }
 
     private static void awaitProblem(StagedChange job, UpgradeProblem code, String words) {

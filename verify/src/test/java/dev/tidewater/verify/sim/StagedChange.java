@@ -1,5 +1,8 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.OwnershipChecker;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
@@ -34,6 +37,7 @@ final class StagedChange {
     final List<String> bills = new ArrayList<>();
     private final Patience patience;
     private Cluster.Build build;
+private boolean hasChanged;
 
     /** @param widest a job with all the topics that the test needs from its start */
     StagedChange(Job first, Job widest) {
@@ -48,7 +52,12 @@ final class StagedChange {
             }
         });
         cluster.deployEach(_ -> build, (_, _) -> {});
-    }
+FenceChecker fences = new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), _ -> {}));
+fences.listen(event -> hasChanged |= event instanceof ControlEvent.GraphChanged);
+cluster.kafka().observe(fences);
+}
+
+boolean hasChanged() { return hasChanged; }
 
     void start(int workers) {
         cluster.start();

@@ -49,7 +49,7 @@ class StartWithoutATopicTest {
     void aTableIsLeftOut(TableMaker table) {
         Job job = joining(table);
 
-        assertThat(bare(FILE).topicsIn(job)).containsExactly("questions");
+        assertThat(bare(FILE).kindsIn(job).keySet()).containsExactly("questions");
         assertThat(bare(LATEST).doubtAbout(job.stages())).isEmpty();
     }
 
@@ -58,7 +58,7 @@ class StartWithoutATopicTest {
     void offsetsHoldForAStreamThatAlsoMakesATable(TableMaker table) {
         Job job = joining(table);
 
-        assertThat(bare(FILE).topicsIn(job)).containsExactlyInAnyOrder("questions", "rows");
+        assertThat(bare(FILE).kindsIn(job).keySet()).containsExactlyInAnyOrder("questions", "rows");
         assertThat(bare(FILE).doubtAbout(job.stages())).isEmpty();
     }
 
