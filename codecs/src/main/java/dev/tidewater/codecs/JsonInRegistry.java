@@ -1,6 +1,7 @@
 package dev.tidewater.codecs;
 
 import dev.tidewater.api.Codec;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** JSON names its own fields, so each record is judged by the codec's rules for inputs, whatever its schema says. */
@@ -18,6 +19,19 @@ record JsonInRegistry<T>(Codec<T> json, Supplier<String> schemaText) implements 
     @Override
     public SchemaText schema() {
         return new SchemaText(type(), schemaText.get());
+    }
+
+    @Override
+    public Optional<byte[]> pathIn(SchemaText earlier) {
+        return SchemaRemarks.removedFrom(earlier.text()).equals(SchemaRemarks.removedFrom(schemaText.get()))
+                ? Optional.of(path())
+                : Optional.empty();
+    }
+
+    @Override
+    public SchemaText essence() {
+        return new SchemaText(
+                type(), SchemaRemarks.removedFrom(schemaText.get()).toString());
     }
 
     @Override
