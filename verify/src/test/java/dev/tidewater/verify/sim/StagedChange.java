@@ -1,17 +1,17 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.check.FenceChecker;
-import dev.tidewater.verify.sim.check.OwnershipChecker;
-import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.controller.graph.Orders;
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.verify.sim.check.FenceChecker;
+import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
@@ -37,7 +37,7 @@ final class StagedChange {
     final List<String> bills = new ArrayList<>();
     private final Patience patience;
     private Cluster.Build build;
-private boolean hasChanged;
+    private boolean hasChanged;
 
     /** @param widest a job with all the topics that the test needs from its start */
     StagedChange(Job first, Job widest) {
@@ -52,12 +52,14 @@ private boolean hasChanged;
             }
         });
         cluster.deployEach(_ -> build, (_, _) -> {});
-FenceChecker fences = new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), _ -> {}));
-fences.listen(event -> hasChanged |= event instanceof ControlEvent.GraphChanged);
-cluster.kafka().observe(fences);
-}
+        FenceChecker fences = new FenceChecker(world.coverage(), new OwnershipChecker(world.coverage(), _ -> {}));
+        fences.listen(event -> hasChanged |= event instanceof ControlEvent.GraphChanged);
+        cluster.kafka().observe(fences);
+    }
 
-boolean hasChanged() { return hasChanged; }
+    boolean hasChanged() {
+        return hasChanged;
+    }
 
     void start(int workers) {
         cluster.start();
@@ -73,6 +75,9 @@ boolean hasChanged() { return hasChanged; }
     /** Starts new workers with the second graph, and restarts the standby controller with it. */
     void offer(Job next, List<String> drops, InputStarts starts, List<String> workers) {
         build = buildOf(next, 2, drops, starts);
+        Cluster.TOPICS.outputsOf(next).stream()
+                .filter(topic -> cluster.kafka().partitions(topic).isEmpty())
+                .forEach(topic -> cluster.kafka().grow(topic, 2));
         workers.forEach(cluster::addWorker);
         cluster.controllers().getLast().kill();
         cluster.boot(cluster.controllers().getLast());

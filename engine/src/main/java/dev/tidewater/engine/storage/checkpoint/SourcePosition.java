@@ -151,7 +151,8 @@ public record SourcePosition(
         List<SlicePosition> ahead = leads.stream()
                 .map(lead -> new SlicePosition(lead.slice(), lead.offset(), first))
                 .toList();
-        return new SourcePosition(offset, first, ahead, readEnds, List.of(), unreadSinceMillis, loadEnd, pendingTombstones);
+        return new SourcePosition(
+                offset, first, ahead, readEnds, List.of(), unreadSinceMillis, loadEnd, pendingTombstones);
     }
 
     /** A slice in order, cut at the bounds of these. */
