@@ -7,6 +7,7 @@ import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FilePool;
+import dev.tidewater.engine.storage.savepoint.FinishedCopies;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.SstFile;
@@ -49,6 +50,7 @@ final class SavepointCopy {
         }
         Optional<Savepoint> present = catalog.find(id).flatMap(Catalog.Entry::manifest);
         long sent = present.isPresent() ? mend(present.get()) : create();
+        new FinishedCopies(source).copyTo(target, id);
         if (catalog.find(id)
                 .filter(entry -> entry.condition() == Catalog.Condition.COMPLETE)
                 .isEmpty()) {

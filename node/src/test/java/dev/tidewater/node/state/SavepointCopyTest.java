@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -15,6 +16,7 @@ import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FilePool;
+import dev.tidewater.engine.storage.savepoint.FinishedCopies;
 import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -56,6 +58,18 @@ class SavepointCopyTest {
         assertThatThrownBy(() -> source.copy(FIRST, target)).hasMessageContaining("cannot be used there again");
         target.delete(SECOND, false);
         assertThat(targetStore.list("savepoint.")).isEmpty();
+    }
+
+    @Test
+    void aCopyAlsoSaysWhichTopicsHaveItsUnreadRecords() throws IOException {
+        TopicId topic = new TopicId(1, 2);
+        take(FIRST);
+        new FinishedCopies(sourceStore).add(FIRST, topic, 7);
+
+        source.copy(FIRST, target);
+        source.copy(FIRST, target);
+
+        assertThat(new FinishedCopies(targetStore).findBegunMillis(topic)).contains(7L);
     }
 
     @Test

@@ -1,12 +1,12 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.port.Partition;
-import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.port.Partition;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,7 @@ class DeletedRowsTest {
             setRow(key, null);
             cluster.controllers().forEach(cluster::boot);
             pass(30);
-            cluster.kafka().partitions(ROWS).get(1).compactByKey(Long.MAX_VALUE);
+            cluster.kafka().partitions(ROWS).get(1).clean(Long.MAX_VALUE);
             startOneWorker();
 
             assertBlockedAtAGap();
@@ -125,7 +125,9 @@ class DeletedRowsTest {
             cluster.kafka().grow(ROWS, 2);
             AtomicBoolean isSent = new AtomicBoolean();
             cluster.tap((_, ports) -> LogTap.around(ports, (method, arguments) -> {
-                if (method.startsWith("read") && ((Partition) arguments[0]).topic().equals(ROWS) && !isSent.getAndSet(true)) {
+                if (method.startsWith("read")
+                        && ((Partition) arguments[0]).topic().equals(ROWS)
+                        && !isSent.getAndSet(true)) {
                     write(INPUT, key, 0, nowMillis() + 10);
                     write(ROWS, key, 2, nowMillis() + 1_000);
                 }

@@ -65,7 +65,8 @@ final class LoadedTables {
             past = past.withRetention(saved.retention()).withAcceptedGaps(saved.acceptedGaps());
         }
         boolean isLoadedAgain = IntStream.range(0, topology.inputs().size())
-                .anyMatch(stream -> stateOf(stream).awaits().contains(stage) && !tablesOf(stream).stream().allMatch(starts::goesOn));
+                .anyMatch(stream -> stateOf(stream).awaits().contains(stage)
+                        && !tablesOf(stream).stream().allMatch(starts::goesOn));
         if (!isLoadedAgain && saved.loadStartMillis().isPresent()) {
             past = past.withLoadStart(saved.loadStartMillis().get());
         }

@@ -82,7 +82,8 @@ final class PreloadWriter {
                         context.settings().blockBytes(),
                         (int) Math.min(BUFFER_BYTES, context.settings().snapshotJournalBytes()),
                         () -> new SstName(topology.instance(), new Term(0), lastFile.incrementAndGet()).toString()),
-                topology.inputs().get(topology.numberOf(stage.name())).state(), topology.has(Feature.TABLE_RECORDS));
+                topology.inputs().get(topology.numberOf(stage.name())).state(),
+                topology.has(Feature.TABLE_RECORDS));
     }
 
     void start() {

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.controller.tables;
 
-import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.EarlierCounts;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
@@ -55,6 +55,7 @@ final class TableSorter implements AutoCloseable {
 
     /** By partition: where its last gap ends, and the tombstones that delete rows of its file. */
     private final Map<Integer, Long> cleanedUntil = new HashMap<>();
+
     private final Map<Integer, PendingTombstones> pending = new HashMap<>();
     private final CellWriter cells = new CellWriter();
     private final CellReader cell = new CellReader();
@@ -179,13 +180,16 @@ final class TableSorter implements AutoCloseable {
             KeyHistory key = rankedHistory();
             if (key.goesOnInKafka() && stage.acceptsCompaction()) {
                 KeyHistory.Version newest = key.newest();
-                boolean isNeverSeen = stage.needsOnlyLatestRows() && key.firstOffsetInKafka() < input.backlogEndOf(newest.partition());
-            if (!guardsTombstones || isNeverSeen || mayExpireAnyTime(newest)) {
+                boolean isNeverSeen = stage.needsOnlyLatestRows()
+                        && key.firstOffsetInKafka() < input.backlogEndOf(newest.partition());
+                if (!guardsTombstones || isNeverSeen || mayExpireAnyTime(newest)) {
                     return;
                 }
                 if (newest.isTombstone() && offset < topic.olderPartEnd(partition)) {
                     pending.merge(
-                            newest.partition(), PendingTombstones.ofUnknownAgeAt(newest.offset()), PendingTombstones::and);
+                            newest.partition(),
+                            PendingTombstones.ofUnknownAgeAt(newest.offset()),
+                            PendingTombstones::and);
                 }
             }
             place(counts.presentPartition(), key.rankOf(partition, offset), partition, offset);

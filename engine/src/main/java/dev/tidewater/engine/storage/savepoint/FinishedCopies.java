@@ -11,6 +11,8 @@ import java.util.Optional;
  * nothing in Kafka shows. A note is deleted with its savepoint.
  */
 public final class FinishedCopies {
+    private static final String SUFFIX = ".unread";
+
     private final ObjectStore store;
 
     public FinishedCopies(ObjectStore store) {
@@ -35,7 +37,16 @@ public final class FinishedCopies {
         return Optional.empty();
     }
 
+    /** A job must find a savepoint's notes in whichever store it starts from. */
+    public void copyTo(ObjectStore other, SavepointId id) throws IOException {
+        for (String name : store.list(id.prefix())) {
+            if (name.endsWith(SUFFIX)) {
+                other.copyFrom(store, name, name, Long.BYTES);
+            }
+        }
+    }
+
     private static String endOfNote(TopicId target) {
-        return "%016x%016x.unread".formatted(target.high(), target.low());
+        return "%016x%016x".formatted(target.high(), target.low()) + SUFFIX;
     }
 }

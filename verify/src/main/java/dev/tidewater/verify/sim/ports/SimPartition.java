@@ -368,6 +368,12 @@ public final class SimPartition {
 
     /** A replica takes over whose cleaner has done all that it could, and has removed the tombstones that are older than a time. */
     public void electCleanedReplica(long expiredBeforeMillis) {
+        clean(expiredBeforeMillis);
+        changeLeader();
+    }
+
+    /** The leader's own cleaner does the same. */
+    public void clean(long expiredBeforeMillis) {
         compactByKey();
         for (StoredBatch batch : batches.subList(0, replicatedBatches)) {
             for (int i = 0; i < batch.entries().size(); i++) {
@@ -377,7 +383,6 @@ public final class SimPartition {
                 }
             }
         }
-        changeLeader();
     }
 
     /** A replica takes over whose cleaner has yet to run. */
