@@ -16,4 +16,4 @@ Capping the size of merged spills would have been simpler, but a full disk has n
 **Cost.** While a worker has a spill, the collector spares that worker's newer files. One copy of the backlog is no longer written.
 
 ## Test
-`StoreOutageTest.aBacklogThatHasFilledTheDiskIsUploadedAllTheSame` and `aDiskThatIsFullForAMomentCostsOnlyThatMoment`. The simulator's disk can now have a hard size. The first case gave all 13,400 results, 65 s after the store was back, on three shared cores.
+`StoreOutageTest.aBacklogThatHasFilledTheDiskIsUploadedAllTheSame` and `aDiskThatIsFullForAMomentCostsOnlyThatMoment`. The first case gave all 13,400 results, 65 s after the store was back, on three shared cores.

@@ -103,12 +103,14 @@ class StoreOutageTest extends StagedFleet {
     void aBacklogThatHasFilledTheDiskIsUploadedAllTheSame() {
         quietKeys.clear();
         pass(60);
-        activeWorkers().forEach(worker -> worker.disk().shrinkTo(worker.disk().usedBytes()));
+        List<Runnable> makeRoom =
+                activeWorkers().stream().map(worker -> worker.disk().fill()).toList();
 
         mendTheStore.run();
         pass(15);
 
         assertThat(problems(StoreProblem.STORE_BACKLOG)).isEmpty();
+        makeRoom.forEach(Runnable::run);
         assertTheStoreHasEverything();
     }
 

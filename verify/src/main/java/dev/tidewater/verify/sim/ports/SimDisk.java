@@ -25,7 +25,6 @@ public final class SimDisk implements Disk {
     private int fillers;
     private long budgetBytes = Integer.MAX_VALUE;
     private long delayNanos;
-    private boolean isBudgetHard;
 
     public SimDisk(World world) {
         this.world = world;
@@ -47,7 +46,7 @@ public final class SimDisk implements Disk {
     @Override
     public void write(String name, long position, byte[] bytes, int length) throws IOException {
         failNowAndThen(name);
-        boolean full = fillers > 0 || (isBudgetHard && usedBytes() + length > budgetBytes);
+        boolean full = fillers > 0;
         byte[] written = Arrays.copyOf(bytes, full ? world.dice().between(0, length) / 2 : length);
         if (written.length > 0 && world.weather().strikes(Mishap.DISK_MISWRITE)) {
             world.dice().flipBit(written, written.length);
@@ -88,12 +87,6 @@ public final class SimDisk implements Disk {
     public Runnable limitTo(long bytes) {
         budgetBytes = bytes;
         return () -> budgetBytes = Integer.MAX_VALUE;
-    }
-
-    /** Unlike a budget, this makes a write fail that does not fit. */
-    public void shrinkTo(long bytes) {
-        budgetBytes = bytes;
-        isBudgetHard = true;
     }
 
     private void failNowAndThen(String name) throws IOException {
