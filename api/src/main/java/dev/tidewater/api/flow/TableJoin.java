@@ -152,7 +152,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             next.accept(key, joiner.apply(record.value(), earlier.find(present, context)), context);
             return;
         }
-        Optional<SourceMark> mark = SourceMark.of(context);
+        Optional<SourceMark> mark = SourceMark.of(context).filter(SourceMark::isLate);
         if (mark.isPresent() && either instanceof Either.Left<V, Optional<T>>) {
             order.marked().hold(either, mark.get(), context.timestampMillis(), context);
             return;

@@ -158,10 +158,7 @@ class BroadcastKeysTest extends StagedCounts {
 
     @Test
     void aRowFromBeforeAGrowthIsNotTrustedOnceItsTombstoneMayBeGoneUntilThatIsSentAgain() {
-        List<String> moved = IntStream.range(0, 30)
-                .mapToObj(number -> "1k" + number)
-                .filter(key -> scenario.partitionOf(key, 2) == 1)
-                .toList();
+        List<String> moved = keysOfTheSecondPartition();
         write(0, "1promo", null);
         write(0, moved.getFirst(), "1gold");
         cluster.kafka().grow(TABLE, 2);
@@ -180,6 +177,39 @@ class BroadcastKeysTest extends StagedCounts {
         write(1, moved.getFirst(), null);
 
         assertThat(ask()).containsExactly(4L, 0L, 0L, 0L);
+    }
+
+    @Test
+    void aWorkerThatHasFollowedATableGoesOnThroughAGrowthAndRemembersItsDeletions() {
+        List<String> moved = keysOfTheSecondPartition();
+        moved.forEach(key -> write(0, key, "1gold"));
+        cluster.kafka().grow(TABLE, 2);
+        write(1, moved.getFirst(), null);
+        pass(10);
+        cluster.kafka().partitions(TABLE).get(1).clean(Long.MAX_VALUE);
+
+        cluster.kafka().grow(TABLE, 3);
+        pass(10);
+        send(moved.getFirst().substring(1), "event");
+
+        assertThat(ask()).containsExactly(4L, 0L, 4L);
+    }
+
+    @Test
+    void aRowThatAnotherPartitionerHasPlacedIsNoSignOfAGrowth() {
+        List<String> keys = keysOfTheSecondPartition();
+        write(0, "1promo", null);
+        cluster.kafka().grow(TABLE, 2);
+        write(1, keys.getLast(), "1old");
+        write(1, keys.getLast(), "1new");
+        pass(10);
+        write(0, keys.getFirst(), "1stray");
+        cluster.kafka().partitions(TABLE).get(1).compactByKey();
+
+        restart(cluster.workers());
+        send(keys.getFirst().substring(1), "event");
+
+        assertThat(ask()).containsExactly(4L, 5L, 0L);
     }
 
     @Test
@@ -241,6 +271,13 @@ class BroadcastKeysTest extends StagedCounts {
         send("promo", "event");
         pass(20);
         return counts();
+    }
+
+    private List<String> keysOfTheSecondPartition() {
+        return IntStream.range(0, 30)
+                .mapToObj(number -> "1k" + number)
+                .filter(key -> scenario.partitionOf(key, 2) == 1)
+                .toList();
     }
 
     private void write(int partition, String key, String value) {

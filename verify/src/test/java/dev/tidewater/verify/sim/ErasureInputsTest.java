@@ -6,7 +6,9 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
@@ -102,6 +104,48 @@ class ErasureInputsTest {
         }
     }
 
+    @Nested
+    class BesideAJoinAsOf extends Erasing {
+        BesideAJoinAsOf() {
+            super(joiningAsOf());
+        }
+
+        @Test
+        void recordsOfOneInstantKeepTheirOrderAfterAGrowth() {
+            startOneWorker();
+            grow();
+
+            send(keyIn(1, 0), "0100");
+            pass(1);
+            send(keyIn(0, 0), "100");
+            closeAll();
+
+            assertThat(counts()).containsExactly(4L, 3L);
+        }
+
+        private static Job joiningAsOf() {
+            Pipeline pipeline = new Pipeline();
+            Table<String, String> customers = pipeline.table(customers());
+            Flow<String, String> events = events(pipeline);
+            events.keyBy(_ -> "all", Codecs.STRING, Codecs.STRING)
+                    .joinAsOf("length", customers, (text, _) -> (long) text.length())
+                    .to(COUNTS);
+            events.byKey()
+                    .erasedBy(customers)
+                    .<Long>process("nothing", (_, _, _, _) -> {})
+                    .to(COUNTS);
+            return pipeline.job();
+        }
+    }
+
+    private static Flow<String, String> events(Pipeline pipeline) {
+        EventTime<String> time = EventTime.<String>of(Long::parseLong, Duration.ZERO)
+                .allowingLateness(Duration.ofDays(1))
+                .lateTo("late");
+        return pipeline.from(
+                Job.reading(StagedCounts.INPUT, Codecs.STRING, Codecs.STRING).eventTime(time));
+    }
+
     private static Stage.Builder<String, String> customers() {
         return Job.reading(CUSTOMERS, Codecs.STRING, Codecs.STRING)
                 .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late"));
@@ -112,12 +156,13 @@ class ErasureInputsTest {
             super(erasingBy(customers));
         }
 
+        Erasing(Job job) {
+            super(job);
+        }
+
         private static Job erasingBy(Stage.Builder<String, String> customers) {
             Pipeline pipeline = new Pipeline();
-            EventTime<String> time = EventTime.<String>of(Long::parseLong, Duration.ZERO)
-                    .allowingLateness(Duration.ofDays(1))
-                    .lateTo("late");
-            pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING).eventTime(time))
+            events(pipeline)
                     .byKey()
                     .erasedBy(pipeline.table(customers))
                     .<Long>process("echo", (_, millis, _, out) -> out.accept(Long.parseLong(millis)))

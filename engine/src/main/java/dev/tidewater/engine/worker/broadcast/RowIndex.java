@@ -29,7 +29,7 @@ final class RowIndex<K, V> {
         TOO_LARGE
     }
 
-    private final boolean hasOnePartition;
+    private boolean hasOnePartition;
     private final long mostHeldBytes;
     private final Map<Identity, KeyRecords<K, V>> byKey = new LinkedHashMap<>();
     private final Map<Identity, Row<K, V>> obstacles = new LinkedHashMap<>();
@@ -76,6 +76,11 @@ final class RowIndex<K, V> {
         settledBelow = takenBelow;
         takenBelow = Keys.HASH_LIMIT;
         return settledBelow == Keys.HASH_LIMIT;
+    }
+
+    /** The new partitions have no row that is older than a deletion which it has dropped. */
+    void onGrowth() {
+        hasOnePartition = false;
     }
 
     /** It may be a tombstone. */

@@ -32,13 +32,25 @@ record StrandedRows<K, V>(RowIndex<K, V> index, int partitions, IntPredicate has
     }
 
     private Optional<String> doubtBy(Partitioner partitioner) {
+        long grownByMillis = grownByMillis();
         return index.keys()
+                .filter(key -> key.latest().timestampMillis <= grownByMillis)
                 .filter(key -> isInDoubt(key, key.latest().partitionBy(partitioner, partitions)))
                 .findFirst()
                 .map(KeyRecords::latest)
                 .map(row -> ("%s (%s) is from before its key moved to partition %d, where Kafka may have removed its"
                                 + " tombstone. Send every row again, and a tombstone for each deleted key, to the keys' present partitions")
                         .formatted(row, row.address(), row.partitionBy(partitioner, partitions)));
+    }
+
+    /** A row that is newer than any record of the last partition was not left behind by a growth, but placed by another sender. */
+    private long grownByMillis() {
+        return index.keys()
+                .flatMap(key -> key.records().stream())
+                .filter(row -> row.partition == partitions - 1)
+                .mapToLong(row -> row.timestampMillis)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     private boolean isInDoubt(KeyRecords<K, V> key, int present) {

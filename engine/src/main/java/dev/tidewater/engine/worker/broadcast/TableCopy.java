@@ -111,6 +111,10 @@ final class TableCopy<K, V> {
         private final long[] passedOffsets;
 
         private final DecodedRows<K, V> decoded;
+
+        /** Whether its index has been shown, and has missed no record since. */
+        private boolean isFollowing;
+
         private final Backoff confirming = new Backoff(ports.loop());
         private long confirmedNanos = Long.MIN_VALUE;
         private long caughtUpNanos = Long.MIN_VALUE;
@@ -251,7 +255,7 @@ final class TableCopy<K, V> {
 
         /** A load that follows the topic misses no later tombstone, so only its first end is checked. */
         private Optional<String> strandedRow() {
-            return confirmedNanos == Long.MIN_VALUE
+            return !isFollowing
                     ? new StrandedRows<>(
                                     index, readers.size(), i -> readers.get(i).hasMetGaps())
                             .objection()
@@ -259,6 +263,7 @@ final class TableCopy<K, V> {
         }
 
         private void publish() {
+            isFollowing = true;
             ends = List.of();
             confirmedNanos = askedNanos;
             caughtUpNanos = ports.loop().nanos();
@@ -266,6 +271,18 @@ final class TableCopy<K, V> {
             objection = Optional.empty();
             wake.run();
             confirmIfWanted();
+        }
+
+        /** It keeps the index, which knows of deletions that Kafka may have forgotten. */
+        private void followInto(Log.TopicInfo grown) {
+            long[] offsets = Arrays.copyOf(passedOffsets, grown.partitions());
+            for (int i = 0; i < readers.size(); i++) {
+                offsets[i] = Math.max(offsets[i], readers.get(i).offset());
+            }
+            index.onGrowth();
+            Load next = new Load(grown, index, offsets);
+            next.isFollowing = true;
+            next.start();
         }
 
         private void checkLater() {
@@ -276,9 +293,11 @@ final class TableCopy<K, V> {
             if (!isCurrent()) {
                 return;
             }
-            boolean hasGrown = result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo now)
-                    && now.partitions() > topic.partitions();
-            if (hasGrown || index.isOutdatedByItsCodec()) {
+            Log.TopicInfo now = result instanceof Result.Ok<Log.TopicInfo>(Log.TopicInfo found) ? found : topic;
+            boolean hasGrown = now.partitions() > topic.partitions();
+            if (hasGrown && isFollowing && now.id().equals(topic.id())) {
+                followInto(now);
+            } else if (hasGrown || index.isOutdatedByItsCodec()) {
                 reload();
             } else {
                 checkLater();

@@ -121,7 +121,8 @@ final class SourceReader {
 
             @Override
             public boolean waitsBriefly() {
-                return schemas.waitsBriefly() || awaitsBroadcasts;
+                return schemas.waitsBriefly()
+                        || (awaitsBroadcasts && broadcasts != null && broadcasts.hasWaitedBriefly());
             }
 
             @Override
