@@ -74,8 +74,8 @@ class RpcEndpointTest implements Network, Tasks {
                         .packedKeys()
                         .forEach(key -> received.add(key.pages())));
 
-        assertThat(tasks.remove().run()).isEqualTo(Kind.RECOVERY);
-        assertThat(tasks.remove().run()).isEqualTo(Kind.RECOVERY);
+        assertThat(tasks.remove().run()).isEqualTo(Kind.LOCAL_WORK);
+        assertThat(tasks.remove().run()).isEqualTo(Kind.LOCAL_WORK);
         assertThat(received).containsExactly(PIECE);
     }
 

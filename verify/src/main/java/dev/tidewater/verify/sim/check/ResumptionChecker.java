@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  * nobody is asked to choose while the broker knows the answer.
  */
 public final class ResumptionChecker {
+    private static final Pattern LISTED = Pattern.compile("\n  (?:And (\\d+) more)?");
     private static final Pattern PRICE = Pattern.compile("may (duplicate|lose) up to (\\d+) record");
 
     private record Writer(String topic, int partition, long producerId) {}
@@ -30,7 +31,9 @@ public final class ResumptionChecker {
     private final Set<Writer> resumed = new HashSet<>();
 
     /** The leader also resumes outputs by itself, which excuses nothing. */
-    private boolean followsAnOrder;
+
+    /** The leader's own resumptions can come right behind those of an order, so these are counted by what the operator was told. */
+    private long orderedResumptions;
 
     public ResumptionChecker(Coverage coverage, SimKafka kafka, ExactlyOnceChecker exactlyOnce) {
         this.coverage = coverage;
@@ -42,10 +45,14 @@ public final class ResumptionChecker {
         if (event instanceof ControlEvent.RemedyApplied(AppliedRemedy applied)
                 && applied.remedy() instanceof Remedy.ResumeOutput remedy) {
             allow(remedy, applied.consequence());
-            followsAnOrder = true;
+            orderedResumptions = LISTED.matcher(applied.consequence())
+                    .results()
+                    .mapToLong(line -> line.group(1) == null ? 1 : Long.parseLong(line.group(1)))
+                    .sum();
         } else if (!(event instanceof ControlEvent.OutputResumed(Term _, Resumption resumption))) {
-            followsAnOrder = false;
-        } else if (followsAnOrder) {
+            orderedResumptions = 0;
+        } else if (orderedResumptions > 0) {
+            orderedResumptions--;
             requireNeeded(resumption);
             Partition partition = resumption.partition();
             resumed.add(new Writer(partition.topic(), partition.index(), resumption.producerId()));
