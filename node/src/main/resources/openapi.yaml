@@ -225,6 +225,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/believe-time:
+    post:
+      operationId: believeTime
+      summary: Says that a leap in event time is right, and that the older events after it are late.
+      description: Name the record as the status does. With `always`, its stage never asks again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/BelieveTime"}
+            example: {stage: metering, topic: events, partition: 3, offset: 1041, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/accept-loss:
     post:
       operationId: acceptLoss

@@ -100,7 +100,11 @@ final class ClusterRequests {
     }
 
     void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
-        describeSetting(topic, TopicConfig.DELETE_RETENTION_MS_CONFIG, ClusterRequests::retentionIn, then);
+        describeSetting(topic, TopicConfig.DELETE_RETENTION_MS_CONFIG, ClusterRequests::numberIn, then);
+    }
+
+    void findMinInSync(String topic, Consumer<Result<Long>> then) {
+        describeSetting(topic, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, ClusterRequests::numberIn, then);
     }
 
     private <T> void describeSetting(
@@ -121,7 +125,7 @@ final class ClusterRequests {
                         response -> reader.apply(response.data().results().getFirst()))));
     }
 
-    private static Result<Long> retentionIn(DescribeConfigsResult found) {
+    private static Result<Long> numberIn(DescribeConfigsResult found) {
         Errors error = Errors.forCode(found.errorCode());
         if (error != Errors.NONE) {
             return Answers.failure("describe the settings of " + found.resourceName(), error);

@@ -68,7 +68,10 @@ public final class KafkaLog implements Log, AutoCloseable {
         connections = new Connections(config, timers);
         brokers = new Brokers(bootstrap, connections);
         routes = new Routes(brokers, connections, timers);
-        offsets = new Offsets(routes, connections, timers);
+        cluster = new ClusterRequests(brokers, connections, timers);
+        InSyncReplicas inSync = new InSyncReplicas(cluster, timers);
+        routes.alsoTell(inSync::learn);
+        offsets = new Offsets(routes, connections, inSync, timers);
         trims = new Trims(routes, offsets, connections);
         Optional<String> rack = Optional.ofNullable(config.originals().get(CommonClientConfigs.CLIENT_RACK_CONFIG))
                 .map(name -> name.toString().strip())
@@ -79,7 +82,6 @@ public final class KafkaLog implements Log, AutoCloseable {
         appends = new Writes(Lane.APPEND, routes, connections, clock, timers);
         controlAppends = new Writes(Lane.CONTROL, routes, connections, clock, timers);
         publishes = new Writes(Lane.PUBLISH, routes, connections, clock, timers);
-        cluster = new ClusterRequests(brokers, connections, timers);
         settings = new SettingsChecks(brokers, connections);
         guards = new OutputGuards(brokers, connections, statedExpiry);
         boundWrites = new BoundWrites(

@@ -25,14 +25,14 @@ final class Offsets {
     private final SharedRequests<Integer, Long> epochEnds;
     private final ReplicationChecks replication;
 
-    Offsets(Routes routes, Connections connections, Timers timers) {
+    Offsets(Routes routes, Connections connections, InSyncReplicas inSync, Timers timers) {
         this.routes = routes;
         this.views = new BrokerViews(connections, timers);
         this.leaderCheck = new LeaderCheck(views::ask);
         this.queries = new SharedRequests<>(new OffsetQueries(connections, ListOffsetsRequest.CONSUMER_REPLICA_ID));
         this.logEnds = new SharedRequests<>(new OffsetQueries(connections, ListOffsetsRequest.DEBUGGING_REPLICA_ID));
         this.epochEnds = new SharedRequests<>(new EpochEnds(connections));
-        this.replication = new ReplicationChecks(routes, timers, queries, logEnds);
+        this.replication = new ReplicationChecks(routes, inSync, timers, queries, logEnds);
     }
 
     void dispatch() {

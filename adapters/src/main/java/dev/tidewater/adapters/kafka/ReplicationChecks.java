@@ -13,8 +13,8 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 
 /**
- * Finds out whether a topic's senders are waiting for a follower. Its leader then answers every reader at once, and shows none of
- * the records that it has taken. A sender's other partitions wait behind such a one, so the whole topic is looked at.
+ * Finds out whether a topic keeps its senders waiting while its readers are answered at once. A partition may wait for a follower, have too few
+ * replicas in sync, or be out of reach. A sender's other partitions wait behind such a one, so the whole topic is looked at.
  */
 final class ReplicationChecks {
     /** Well within what an idle watermark allows for clocks that differ, so no record that was sent since can be late. */
@@ -36,6 +36,7 @@ final class ReplicationChecks {
     }
 
     private final Routes routes;
+    private final InSyncReplicas inSync;
     private final Timers timers;
     private final SharedRequests<Long, Long> highWatermarks;
     private final SharedRequests<Long, Long> logEnds;
@@ -43,10 +44,12 @@ final class ReplicationChecks {
 
     ReplicationChecks(
             Routes routes,
+            InSyncReplicas inSync,
             Timers timers,
             SharedRequests<Long, Long> highWatermarks,
             SharedRequests<Long, Long> logEnds) {
         this.routes = routes;
+        this.inSync = inSync;
         this.timers = timers;
         this.highWatermarks = highWatermarks;
         this.logEnds = logEnds;
@@ -75,7 +78,7 @@ final class ReplicationChecks {
         }
         topic.surveying = true;
         long startMillis = timers.nowMillis();
-        AllOf<Long> survey = new AllOf<>(partitions, result -> {
+        AllOf<Long> survey = new AllOf<>(partitions + 1, result -> {
             topic.surveying = false;
             List<Consumer<Result<Long>>> timings = List.copyOf(topic.timings);
             topic.timings.clear();
@@ -90,17 +93,27 @@ final class ReplicationChecks {
             }
         });
         for (int index = 0; index < partitions; index++) {
-            Consumer<Result<Long>> then = survey.part(index);
-            routes.find(
-                    new Partition(name, index),
-                    ifAnswered(
-                            then,
-                            leader -> askEnd(
-                                    logEnds,
-                                    leader,
-                                    then,
-                                    end -> awaitReplication(leader, end, timers.nowMillis(), 0, then))));
+            timeWrites(new Partition(name, index), startMillis, survey.part(index));
         }
+        Consumer<Result<Long>> replicas = survey.part(partitions);
+        inSync.check(name, result -> replicas.accept(result.map(_ -> 0L)));
+    }
+
+    /** It asks again for a while, since an orderly change of leader fails a question too, and keeps no sender waiting. */
+    private void timeWrites(Partition partition, long startMillis, Consumer<Result<Long>> then) {
+        Consumer<Result<Long>> attempt = result -> {
+            if (result instanceof Result.Failed<Long> failed && failed.fault() != Result.Fault.UNAVAILABLE) {
+                // No sender waits for a partition that is not there, such as one that has only been announced.
+                then.accept(Result.ok(0L));
+            } else if (result instanceof Result.Failed && timers.nowMillis() - startMillis < PATIENCE_MILLIS) {
+                timers.after(RETRY_MILLIS, () -> timeWrites(partition, startMillis, then));
+            } else {
+                then.accept(result);
+            }
+        };
+        Consumer<Leader> ask = leader ->
+                askEnd(logEnds, leader, attempt, end -> awaitReplication(leader, end, timers.nowMillis(), 0, attempt));
+        routes.find(partition, Answers.onOk(attempt, ask));
     }
 
     /** @param waitedMillis for how long the end is known not to have been replicated, however slow the answers are */
@@ -120,17 +133,6 @@ final class ReplicationChecks {
 
     private void askEnd(
             SharedRequests<Long, Long> queries, Leader leader, Consumer<Result<Long>> then, Consumer<Long> next) {
-        queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, routes.watching(ifAnswered(then, next)));
-    }
-
-    /** A partition that fails is left to its own readers, who see that too. */
-    private static <T> Consumer<Result<T>> ifAnswered(Consumer<Result<Long>> then, Consumer<T> next) {
-        return result -> {
-            if (result instanceof Result.Ok<T>(T value)) {
-                next.accept(value);
-            } else {
-                then.accept(Result.ok(0L));
-            }
-        };
+        queries.add(leader, ListOffsetsRequest.LATEST_TIMESTAMP, routes.watching(Answers.onOk(then, next)));
     }
 }

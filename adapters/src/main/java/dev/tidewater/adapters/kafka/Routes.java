@@ -68,9 +68,9 @@ final class Routes {
         timers.after(WATCH_INTERVAL_MILLIS, this::watch);
     }
 
-    /** Sets who else is shown each answer that lists partitions. */
+    /** Adds to those who are shown each answer that lists partitions. */
     void alsoTell(Consumer<MetadataResponseData> listener) {
-        onLearnt = listener;
+        onLearnt = onLearnt.andThen(listener);
     }
 
     void find(Partition partition, Consumer<Result<Leader>> then) {

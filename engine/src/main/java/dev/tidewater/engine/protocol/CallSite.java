@@ -66,6 +66,11 @@ public record CallSite(
         return "tidewater retry-record " + options();
     }
 
+    /** The same for the command that lets its time move the watermark. */
+    public String believeCommand() {
+        return "tidewater believe-time " + options();
+    }
+
     /** A stage's name as a shell needs it. */
     public static String quoted(String stage) {
         return stage.matches("[\\w.-]+") ? stage : "'" + stage + "'";

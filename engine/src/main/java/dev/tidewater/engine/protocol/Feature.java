@@ -45,6 +45,9 @@ public enum Feature {
     /** The control log holds an operator's verdict on a schema id that the job does not know. */
     SCHEMA_VERDICTS(1),
 
+    /** The control log holds the word that a leap in event time is right. */
+    BELIEVED_TIMES(2),
+
     /** Workers compress journals and outputs with zstd, which an older node cannot read unless it can load a native library. */
     ZSTD(1),
 

@@ -35,6 +35,18 @@ public sealed interface Remedy {
     @Case(21)
     record RetryRecord(@Field(1) CallSite site) implements Remedy {}
 
+    /**
+     * Lets a record move the watermark, although its time leaps and the records that follow it go back.
+     *
+     * @param always whether that goes for every record of its stage
+     */
+    @Case(160)
+    record BelieveTime(@Field(1) CallSite site, @Field(2) boolean always) implements Remedy {
+        public boolean covers(CallSite other) {
+            return always ? site.stage().equals(other.stage()) : site.equals(other);
+        }
+    }
+
     /** Makes the leading controller's store the job's, although it has no marker or an old one. */
     @Case(10)
     record AcceptStore() implements Remedy {}

@@ -2,6 +2,7 @@ package dev.tidewater.engine.time;
 
 import dev.tidewater.api.EventTime;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The watermark of a topic that others write. Other ranges' records count too, so it does not depend on the cuts. */
 public final class BoundedLateness implements WatermarkRule {
@@ -43,16 +45,17 @@ public final class BoundedLateness implements WatermarkRule {
     /** An idle partition's watermark moves in steps, since each may cost a commit. */
     private static final long IDLE_STEP_MILLIS = 100;
 
-    /** After an outage, senders get this long to come back. librdkafka pauses for up to 12 s between attempts. */
-    public static final long RECONNECT_NANOS = Duration.ofSeconds(20).toNanos();
+    /**
+     * After an outage, senders get this long to come back. By default a Java producer waits 30 s for a silent broker's answer, up to 12 s
+     * for a new connection to it, and a second before it tries the next.
+     */
+    public static final long RECONNECT_NANOS = Duration.ofSeconds(45).toNanos();
 
     /** A watermark that was this near the time of day when its range moved shows that no outage came just before. */
     private static final long FRESH_MILLIS = 3_000;
 
     /** So many in a row are more likely the job's usual input than a slip of one clock. */
     private static final int MANY_DOUBTFUL = 10;
-
-    private static final long LEAP_MILLIS = EventTime.USUALLY_AHEAD_AT_MOST.toMillis();
 
     private static final long NO_LIMIT = 0;
 
@@ -82,6 +85,7 @@ public final class BoundedLateness implements WatermarkRule {
     private final Timestamps acceptedTimestamps;
     private final boolean hasDeadLetters;
     private final FutureRecords future;
+    private final @Nullable TimeLeaps leaps;
     private final UsedTimes used;
     private final long maxStepMillis;
 
@@ -98,6 +102,7 @@ public final class BoundedLateness implements WatermarkRule {
     /**
      * @param acceptedTimestamps gives none for a record that the function is sure to reject
      * @param hasDeadLetters if not, a bad record blocks its range, and only a leap is worth the cost of asking the function
+     * @param leaps null if the stage believes every leap
      */
     public BoundedLateness(
             EventTime<?> time,
@@ -105,6 +110,7 @@ public final class BoundedLateness implements WatermarkRule {
             Timestamps acceptedTimestamps,
             boolean hasDeadLetters,
             FutureRecords future,
+            @Nullable TimeLeaps leaps,
             UsedTimes used) {
         this.used = used;
         this.maxStepMillis = time.maxStep() == null ? NO_LIMIT : time.maxStep().toMillis();
@@ -114,6 +120,7 @@ public final class BoundedLateness implements WatermarkRule {
         this.timestamps = timestamps;
         this.acceptedTimestamps = acceptedTimestamps;
         this.future = future;
+        this.leaps = leaps;
     }
 
     @Override
@@ -155,6 +162,16 @@ public final class BoundedLateness implements WatermarkRule {
         }
         doubtfulInARow = millis == NONE ? doubtfulInARow : 0;
         return MixedRecords.isMarked(records, index) ? NONE : behind(millis);
+    }
+
+    @Override
+    public boolean questions(Watermark before, long millis, Records records, int index, boolean keepsUp) {
+        return leaps != null && leaps.holds(before, millis, records, index, keepsUp);
+    }
+
+    @Override
+    public Optional<CallSite> questioned() {
+        return leaps == null ? Optional.empty() : leaps.questioned();
     }
 
     @Override
@@ -221,12 +238,16 @@ public final class BoundedLateness implements WatermarkRule {
 
     @Override
     public boolean holdsBriefly() {
-        return timestamps.waitsBriefly();
+        return timestamps.waitsBriefly()
+                || (leaps != null && leaps.isLooking() && timestamps.problem().isEmpty());
     }
 
     @Override
     public Optional<Problem> problem(String topic) {
-        Optional<Problem> held = timestamps.problem().or(() -> future.problem(topic));
+        Optional<Problem> held = timestamps
+                .problem()
+                .or(() -> future.problem(topic))
+                .or(() -> leaps == null ? Optional.empty() : leaps.problem(topic));
         if (held.isPresent() || doubtfulInARow < MANY_DOUBTFUL) {
             return held;
         }
@@ -239,7 +260,9 @@ public final class BoundedLateness implements WatermarkRule {
 
     private boolean isLeap(long millis) {
         long next = behind(millis);
-        return next > watermark && !time.allowsFutureTimes() && (watermark == NONE || next - LEAP_MILLIS > watermark);
+        return next > watermark
+                && !time.allowsFutureTimes()
+                && (watermark == NONE || next - TimeLeaps.LEAP_MILLIS > watermark);
     }
 
     private long behind(long millis) {

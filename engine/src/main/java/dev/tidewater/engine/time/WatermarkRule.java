@@ -1,6 +1,7 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
@@ -19,6 +20,20 @@ public interface WatermarkRule {
 
     /** The watermark that this record calls for, or {@link #HOLD}. */
     long after(Records records, int index);
+
+    /**
+     * Whether the range must wait before a record, as for {@link #HOLD}, because of what {@link #raise} would do to the records behind it.
+     *
+     * @param keepsUp whether the range has met the record as it arrived
+     */
+    default boolean questions(Watermark before, long millis, Records records, int index, boolean keepsUp) {
+        return false;
+    }
+
+    /** The record before which the range waits until an operator says whether its time is right. */
+    default Optional<CallSite> questioned() {
+        return Optional.empty();
+    }
 
     /** The watermark after a record, given the one before it and what {@link #after} has just said of it. */
     default Watermark raise(Watermark before, long millis, Records records, int index) {

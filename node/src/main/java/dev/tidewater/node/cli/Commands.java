@@ -51,6 +51,7 @@ public final class Commands {
             "repartition",
             "skip-record",
             "retry-record",
+            "believe-time",
             "reject-schema",
             "worker-gone",
             "accept-loss",
@@ -148,6 +149,7 @@ public final class Commands {
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
+            case "believe-time" -> new BelieveTimeCommand();
             case "reject-schema" -> new RejectSchemaCommand();
             case "worker-gone" -> new WorkerGoneCommand();
             case "accept-loss" -> new AcceptLossCommand();

@@ -17,6 +17,7 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
+import dev.tidewater.node.document.BelieveTime;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.FollowInput;
 import dev.tidewater.node.document.KeyPath;
@@ -60,6 +61,7 @@ final class JobRoutes {
                 Route.get(READY, OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
+                Route.post(BelieveTime.PATH, OPERATE, request -> remedy(request.bodyAs(BelieveTime.class))),
                 Route.post(RejectSchema.PATH, OPERATE, request -> remedy(request.bodyAs(RejectSchema.class))),
                 Route.post(AcceptLoss.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptLoss.class))),
                 Route.post(RaiseFeatureLevel.PATH, OPERATE, request -> remedy(request.bodyAs(RaiseFeatureLevel.class))),

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.node.console.Scene;
 import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
+import dev.tidewater.node.document.BelieveTime;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.FollowInput;
@@ -58,6 +59,7 @@ public final class OpenApi {
             Scene.Trends.class,
             SkipRecord.class,
             RetryRecord.class,
+            BelieveTime.class,
             FollowInput.class,
             ResetInput.class,
             Status.class,

@@ -27,6 +27,7 @@ public final class Remedies {
     private final LeaderContext context;
     private final ControlState state;
     private final RecordSkipper skipper;
+    private final BelievedTimes beliefs;
     private final HungCalls hungCalls;
     private final OutputResumer resumer;
     private final HarmlessDoubts harmlessDoubts;
@@ -68,6 +69,7 @@ public final class Remedies {
         this.context = context;
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
+        this.beliefs = new BelievedTimes(context, roster);
         this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
         this.harmlessDoubts = new HarmlessDoubts(context, roster, resumer);
         this.goneWorkers = new GoneWorkers(context, roster);
@@ -93,6 +95,7 @@ public final class Remedies {
 
     public void onReport(Report report) {
         growths.onReport(report);
+        beliefs.onReport(report);
     }
 
     public void tick() {
@@ -102,6 +105,7 @@ public final class Remedies {
         harmlessDoubts.tick();
         hungCalls.tick();
         schemas.tick();
+        beliefs.tick();
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (isSpent(applied)) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
@@ -115,7 +119,9 @@ public final class Remedies {
     /** A handler may ask Kafka first, but must judge by the state as it is when it answers. */
     private void assess(Request.ApplyRemedy request, Consumer<Assessment> then) {
         switch (request.remedy()) {
-            case Remedy.SkipRecord skip -> skipper.assess(skip, then);
+            case Remedy.SkipRecord skip ->
+                beliefs.objectionTo(skip).ifPresentOrElse(then, () -> skipper.assess(skip, then));
+            case Remedy.BelieveTime belief -> then.accept(beliefs.assess(belief));
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
             case Remedy.AcceptLoss _ -> then.accept(repeats.assess(lostTails.assess()));
             case Remedy.WorkerGone gone -> then.accept(goneWorkers.assess(gone));
@@ -135,6 +141,7 @@ public final class Remedies {
     private boolean isSpent(AppliedRemedy applied) {
         return switch (applied.remedy()) {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
+            case Remedy.BelieveTime belief -> beliefs.isSpent(belief);
             case Remedy.RetryRecord _ -> true;
             case Remedy.AcceptLoss _ -> true;
             case Remedy.WorkerGone _ -> true;

@@ -9,6 +9,8 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SourceStatus;
+import dev.tidewater.engine.protocol.problem.TimeProblem;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,10 +28,31 @@ final class Sites {
 
     /** Offsets in reports are those of commits that count, so no later owner can come to the record again. */
     boolean isPassed(CallSite site) {
+        return tenuresAt(site).allMatch(tenure -> hasPassed(tenure, site));
+    }
+
+    /** After a growth, the ranges of other partitions may read the site's from a later offset on. */
+    boolean isPassedByARangeOf(int partition, CallSite site) {
+        return tenuresAt(site).anyMatch(tenure -> tenure.range().partition() == partition && hasPassed(tenure, site));
+    }
+
+    private boolean hasPassed(EpochState tenure, CallSite site) {
+        return roster.statusOf(tenure)
+                .filter(status -> offsetsAt(site, status).allMatch(offset -> offset > site.offset()))
+                .isPresent();
+    }
+
+    /** The record whose leap in event time a range asks about. */
+    static Optional<CallSite> questionedLeapOf(RangeStatus range) {
+        return range.problem()
+                .filter(problem -> problem.is(TimeProblem.TIME_LEAP))
+                .flatMap(_ -> range.blockedOn());
+    }
+
+    boolean isLeapQuestionedAt(CallSite site) {
         return tenuresAt(site)
-                .allMatch(tenure -> roster.statusOf(tenure)
-                        .filter(status -> offsetsAt(site, status).allMatch(offset -> offset > site.offset()))
-                        .isPresent());
+                .flatMap(tenure -> roster.statusOf(tenure).flatMap(Sites::questionedLeapOf).stream())
+                .anyMatch(site::equals);
     }
 
     Stream<EpochState> tenuresPast(CallSite site) {

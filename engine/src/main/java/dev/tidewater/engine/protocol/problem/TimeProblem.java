@@ -7,4 +7,5 @@ public enum TimeProblem implements ProblemCode {
     FUTURE_TIMESTAMPS_ALLOWED,
     IDLENESS_UNCONFIRMED,
     JOIN_WAITING,
+    TIME_LEAP,
 }

@@ -22,6 +22,7 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.SourcePlace;
+import dev.tidewater.engine.time.TimeLeaps;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
@@ -176,12 +177,13 @@ public final class Stages {
             PartitionHistory history,
             LongSupplier commits,
             UnaryOperator<BoundedLateness.Timestamps> guard,
+            TimeLeaps.Surroundings surroundings,
             UsedTimes used,
             Frontier.Reader reader) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
             return Optional.ofNullable(stage.eventTime())
-                    .map(time -> boundedLateness(stage, time, partition, history, commits, guard, used));
+                    .map(time -> boundedLateness(stage, time, partition, history, commits, guard, surroundings, used));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
     }
@@ -199,16 +201,18 @@ public final class Stages {
             PartitionHistory history,
             LongSupplier commits,
             UnaryOperator<BoundedLateness.Timestamps> guard,
+            TimeLeaps.Surroundings surroundings,
             UsedTimes used) {
         int index = layout.locate(partition).index();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
         RecordTimes<?, ?> times = new RecordTimes<>(stage, index, history);
         BroadcastRows tables = broadcasts.forDryCalls(stage);
+        BoundedLateness.Timestamps accepted = (records, at) -> times.ofAccepted(records, at, tables);
         return new BoundedLateness(
                 time,
                 guard.apply(times),
-                guard.apply((records, at) -> times.ofAccepted(records, at, tables)),
+                guard.apply(accepted),
                 stage.deadLetterTopic() != null,
                 new FutureRecords(
                         time,
@@ -217,6 +221,7 @@ public final class Stages {
                         skip,
                         (offset, millis) -> !heldRecords.isEmpty()
                                 && heldRecords.contains(new HeldRecord(partition, new FutureRecord(offset, millis)))),
+                TimeLeaps.areQuestionedIn(stage) ? new TimeLeaps(stage, times, accepted, surroundings) : null,
                 used);
     }
 }

@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.SourceFilter;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.ArrivalTimes;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -95,6 +96,7 @@ public final class InputQueue implements RangeInput {
     private final LongSupplier nanos;
     private final Deque<Share> shares = new ArrayDeque<>();
     private final ArrivalTimes arrivals = new ArrivalTimes();
+    private final KeepingUp keepingUp = new KeepingUp();
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
     private @Nullable AppendTimes appendTimes;
@@ -402,6 +404,11 @@ public final class InputQueue implements RangeInput {
         return isBlocked() ? partitionCheck.problem() : readProblem().or(partitionCheck::problem);
     }
 
+    @Override
+    public Optional<CallSite> questioned() {
+        return rule == null ? Optional.empty() : rule.questioned();
+    }
+
     private Optional<Problem> readProblem() {
         return problem.or(() -> idleProblem).or(() -> rule == null ? Optional.empty() : rule.problem(topic()));
     }
@@ -574,6 +581,7 @@ public final class InputQueue implements RangeInput {
      */
     void offer(InputBatch batch, int namedEpoch) {
         Records records = batch.records();
+        keepingUp.onAnswer(!isBehind(), records.endOffset());
         endOffset = Math.max(endOffset, records.endOffset());
         arrivals.onEnd(endOffset, batch.readNanos());
         offeredNanos = batch.readNanos();
@@ -636,6 +644,7 @@ public final class InputQueue implements RangeInput {
 
     /** See {@link WatermarkRule#onInterruption}. */
     void onInterruption(long jobNanos) {
+        keepingUp.onInterruption();
         idleWatermark = WatermarkRule.NONE;
         if (rule != null) {
             rule.onInterruption(jobNanos);
@@ -676,12 +685,17 @@ public final class InputQueue implements RangeInput {
             }
             if (after == WatermarkRule.HOLD) {
                 untilOffset = offset;
-                retryAtNanos = batch.readNanos() + (clock.holdsBriefly() ? BRIEFLY_HELD_RETRY_NANOS : HELD_RETRY_NANOS);
+                readAgainLater(batch, clock);
                 break;
             }
             Watermark before = from.source().leads().isEmpty()
                     ? readWatermark
                     : readWatermark.raisedTo(from.source().watermarkAt(offset));
+            if (offset >= readOffset && clock.questions(before, after, records, i, keepingUp.hasMet(offset))) {
+                untilOffset = offset;
+                readAgainLater(batch, clock);
+                break;
+            }
             readWatermark = clock.raise(before, after, records, i);
             if (isOwn(batch, i) && (!whole || clock.isEvent(records, i))) {
                 beforeEach[count] = before;
@@ -700,6 +714,10 @@ public final class InputQueue implements RangeInput {
             var _ = readWatermark.millis();
         }
         return new Share(batch, indices, beforeEach, afterEach, count, untilOffset);
+    }
+
+    private void readAgainLater(InputBatch batch, WatermarkRule clock) {
+        retryAtNanos = batch.readNanos() + (clock.holdsBriefly() ? BRIEFLY_HELD_RETRY_NANOS : HELD_RETRY_NANOS);
     }
 
     private boolean isOwn(InputBatch batch, int index) {

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -321,6 +322,11 @@ public final class MergedInput implements RangeInput {
         return Stream.concat(queues().map(InputQueue::problem), gates.stream().map(GenerationGate::problem))
                 .flatMap(Optional::stream)
                 .findFirst();
+    }
+
+    @Override
+    public Optional<CallSite> questioned() {
+        return queues().flatMap(queue -> queue.questioned().stream()).findFirst();
     }
 
     @Override

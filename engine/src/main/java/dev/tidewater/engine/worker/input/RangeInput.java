@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -101,6 +102,9 @@ public sealed interface RangeInput extends SourcePlace.Finder permits InputQueue
     Optional<Wait> waitsFor();
 
     Optional<Problem> problem();
+
+    /** See {@link dev.tidewater.engine.time.WatermarkRule#questioned}. */
+    Optional<CallSite> questioned();
 
     RangeStatus.Reading reading();
 }

@@ -408,7 +408,7 @@ public final class RangeProcessor {
                         .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
                         .or(() -> looping.map(LoopingCall::problem))
                         .or(this::joinProblem),
-                blockage.site().or(() -> looping.map(LoopingCall::site)),
+                blockage.site().or(input::questioned).or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
                 input.reading(),

@@ -25,6 +25,7 @@ public final class Skips {
 
     private List<AppliedRemedy> standing = List.of();
     private List<HungCall> hungCalls = List.of();
+    private List<Remedy.BelieveTime> beliefs = List.of();
 
     /** A job may set the same timer again, and that one is to fire. The value is whether the skip's commit counts. */
     private final Map<Long, Boolean> usedOnTimers = new TreeMap<>();
@@ -34,6 +35,11 @@ public final class Skips {
 
     public void update(List<AppliedRemedy> remedies, List<HungCall> hung) {
         hungCalls = hung;
+        beliefs = remedies.stream()
+                .map(AppliedRemedy::remedy)
+                .filter(Remedy.BelieveTime.class::isInstance)
+                .map(Remedy.BelieveTime.class::cast)
+                .toList();
         standing = remedies.stream()
                 .filter(applied -> applied.remedy() instanceof Remedy.SkipRecord)
                 .toList();
@@ -91,6 +97,11 @@ public final class Skips {
         return hungCalls.stream()
                         .anyMatch(call -> call.withholdsTime() && call.site().equals(site))
                 || ordersFor(site).anyMatch(applied -> ((Remedy.SkipRecord) applied.remedy()).force());
+    }
+
+    /** Whether a record's time is right although it leaps, by the leader's decision or an operator's. */
+    boolean vouchesForTime(CallSite site) {
+        return beliefs.stream().anyMatch(belief -> belief.covers(site));
     }
 
     /** Whether a record's time must not be read just now, although other ranges may have gone by it. */

@@ -1,10 +1,12 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.VerdictReport;
@@ -13,10 +15,12 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.time.TimeLeaps;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.worker.broadcast.DryCallGate;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * How one epoch reads one of its sources: where it starts, and which records' times it goes by. All the ranges that read a partition
  * must agree on those.
  */
-final class SourceReader {
+final class SourceReader implements TimeLeaps.Surroundings {
     private final TaskContext context;
     private final Epoch epoch;
     private final Source source;
@@ -70,7 +74,13 @@ final class SourceReader {
                 checkpoint.in(source),
                 context.stages()
                         .newWatermarkRule(
-                                partition, history, context.committer()::counted, this::watched, usedTimes, marks));
+                                partition,
+                                history,
+                                context.committer()::counted,
+                                this::watched,
+                                this,
+                                usedTimes,
+                                marks));
     }
 
     boolean reads(CallSite site) {
@@ -89,6 +99,48 @@ final class SourceReader {
 
     Stream<VerdictReport> verdictReports() {
         return schemas.reports(epoch, source, queue.furthestRead());
+    }
+
+    @Override
+    public CallSite siteOf(long offset) {
+        return context.stages().siteOf(partition, offset);
+    }
+
+    @Override
+    public boolean isBelieved(long offset) {
+        return queue.hasReadPast(offset) || context.skips().vouchesForTime(siteOf(offset));
+    }
+
+    @Override
+    public BoundedLateness.Timestamps inAdvance(BoundedLateness.Timestamps timestamps) {
+        BoundedLateness.Timestamps guarded = schemas.guard((records, index) -> {
+            try {
+                return timestamps.of(records, index);
+            } catch (UnknownSchemaException unknown) {
+                if (unknown.isPending()) {
+                    throw unknown;
+                }
+                return BoundedLateness.NONE;
+            }
+        });
+        return (records, index) -> mayRunAhead(siteOf(records, index)) && !schemas.withholdsTime(records, index)
+                ? context.running().timeOf(guarded, partition, records, index)
+                : BoundedLateness.NONE;
+    }
+
+    @Override
+    public void read(long offset, int maxBytes, Consumer<Result<Records>> then) {
+        context.facilities().ports().log().read(context.inputs().layout().source(partition), offset, maxBytes, then);
+    }
+
+    @Override
+    public long nanos() {
+        return context.facilities().ports().loop().nanos();
+    }
+
+    private boolean mayRunAhead(CallSite site) {
+        Skips skips = context.skips();
+        return skips.isEmpty() || !(skips.forbidsAhead(site) || skips.withholdsTime(site) || skips.pausesTime(site));
     }
 
     /**
@@ -136,6 +188,6 @@ final class SourceReader {
     }
 
     private CallSite siteOf(Records records, int index) {
-        return context.stages().siteOf(partition, records.offsets()[index]);
+        return siteOf(records.offsets()[index]);
     }
 }

@@ -57,6 +57,7 @@ class LazyWatermarkTest {
                     (records, index) -> dryCall(records.offsets()[index]),
                     true,
                     new FutureRecords(time, clock, () -> 0, "", (_, _) -> false),
+                    null,
                     used);
             queue.start(Checkpoint.empty(new Epoch(1), RANGE, 0), Optional.of(rule));
         }
