@@ -6,46 +6,35 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
-import dev.tidewater.api.Output;
-import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.schema.JobSchema;
-import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.ports.SimPartition;
-import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.verify.sim.world.Trace;
-import dev.tidewater.verify.sim.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -54,19 +43,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wrong clock or an outage may cost time, but makes no good event late and expires no state. */
-class TimeUnderFaultsTest {
+class TimeUnderFaultsTest extends StagedTimes {
     private static final long HOUR = 3_600_000;
-    private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
     private static final ValueSpec<Boolean> SEEN = new ValueSpec<>("seen", Codecs.BOOLEAN);
 
-    private Scenario scenario = Scenario.ofFleet(2);
-    private final World world = World.create(new Dice(1).fork());
-    private final List<String> published = new ArrayList<>();
-    private Cluster cluster;
-    private Operator operator;
-    private long brokersSkewMillis;
-    private long roughnessMillis;
-    private String hostThatReadsNothing = "";
+    /** Its default timeouts for a request and for a connection, and its pause before the next attempt. */
+    private static final int JAVA_PRODUCER_SECONDS = 30 + 12 + 1;
 
     @ParameterizedTest
     @ValueSource(longs = {2 * HOUR, -2 * HOUR})
@@ -127,7 +109,7 @@ class TimeUnderFaultsTest {
                 : List.of(cluster.kafka().takeOffline("in"));
         runSeconds(10);
         mends.forEach(Runnable::run);
-        runSeconds(12);
+        runSeconds(JAVA_PRODUCER_SECONDS);
         send("ann", madeMillis);
         runSeconds(2);
         assertThat(published).containsExactly("out ann", "out ann");
@@ -136,6 +118,21 @@ class TimeUnderFaultsTest {
         send("ann", madeMillis + 1);
         runSeconds(2);
         assertThat(published).as("once the partition is really idle").endsWith("late ann");
+    }
+
+    /** One that is cut off, or whose transactions have no coordinator, leaves no trace in the topic. */
+    @Test
+    void whatASenderCouldNotSendWhileItsTopicWasWellIsNotLate() {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
+        send("ann", now());
+        runSeconds(1);
+        long madeMillis = now();
+
+        runSeconds(45);
+        send("ann", madeMillis);
+        runSeconds(2);
+
+        KnownBug.expectFailure("KN6", "late ann", () -> assertThat(published).containsExactly("out ann", "out ann"));
     }
 
     @Test
@@ -319,7 +316,7 @@ class TimeUnderFaultsTest {
         runSeconds(10);
         mend.run();
         dying.forEach(cluster::boot);
-        runSeconds(15);
+        runSeconds(JAVA_PRODUCER_SECONDS);
         send("ann", madeMillis);
         runSeconds(5);
         assertThat(published).containsExactly("out ann", "out ann");
@@ -450,18 +447,8 @@ class TimeUnderFaultsTest {
     @Test
     void aRangeThatIsFarBehindItsNeighbourWaitsBeforeTheRecordFromTheFutureThatThatHasSeen() {
         start(() -> timed(byField()), 0);
-        cluster.ensureWorkers(3);
-        runSeconds(10);
-        operator.client().command(new Command.Rescale(3), _ -> {});
-        runSeconds(20);
-        int partition = IntStream.range(0, 2)
-                .filter(candidate -> hostsWith(candidate).size() > 1)
-                .findFirst()
-                .orElseThrow();
-        List<String> keys = IntStream.range(0, 60)
-                .mapToObj(key -> "k" + key)
-                .filter(key -> scenario.partitionOf(key) == partition)
-                .toList();
+        int partition = spreadAPartition();
+        List<String> keys = keysOf(partition);
         hostThatReadsNothing = hostsWith(partition).getFirst();
         runSeconds(5);
 
@@ -487,10 +474,7 @@ class TimeUnderFaultsTest {
         operator.client().command(new Command.Rescale(3), _ -> {});
         runSeconds(20);
         int partition = hostsWith(0).size() > 1 ? 0 : 1;
-        List<String> keys = IntStream.range(0, 60)
-                .mapToObj(key -> "k" + key)
-                .filter(key -> scenario.partitionOf(key) == partition)
-                .toList();
+        List<String> keys = keysOf(partition);
         long offset = produce(partition, keys.getFirst(), now() + HOUR, now() + HOUR);
         runSeconds(20);
         assertThat(problems()).anyMatch(problem -> problem.contains("came from the future"));
@@ -566,53 +550,53 @@ class TimeUnderFaultsTest {
         assertThat(problems()).anyMatch(problem -> problem.contains("came from the future"));
     }
 
-    /** This leaves the same log as the next test, and no worker runs while the two differ. */
+    /** This leaves the same log as a record from the future, and no worker runs while the two differ. */
     @Test
-    void anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog() {
+    void anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklogOnceThatIsBelieved() {
         start(() -> timed(byField()), 0);
         cluster.workers().forEach(Machine::kill);
         long madeMillis = now();
         runSeconds(130);
-        produce(scenario.partitionOf("ann"), "ann", madeMillis + 130_000, madeMillis + 130_000);
-        produce(scenario.partitionOf("ann"), "ann", madeMillis, madeMillis);
+        int partition = scenario.partitionOf("ann");
+        long offset = produce(partition, "ann", madeMillis + 130_000, madeMillis + 130_000);
+        produce(partition, "ann", madeMillis, madeMillis);
         cluster.workers().forEach(cluster::boot);
         runSeconds(20);
+        assertThat(published).isEmpty();
+
+        CallSite site = CallSite.ofRecord("in", new Partition("in", partition), offset);
+        operator.client().remedy(new Remedy.BelieveTime(site, false), true, _ -> {});
+        runSeconds(5);
 
         assertThat(published).containsExactlyInAnyOrder("out ann", "late ann");
     }
 
-    @Test
-    void aRecordFromTheFutureMakesNoEventLateInABacklog() {
-        start(() -> timed(byField().steppingAtMost(Duration.ofSeconds(2))), 0);
-        send("ann", now());
-        runSeconds(1);
-
-        readABacklogThatBeginsInTheFuture();
-
-        assertThat(published).containsExactly("out ann", "out ann", "out ann");
-    }
-
-    @Test
-    void withNoLimitOnTheStepARecordFromTheFutureIsBelievedInABacklog() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRecordFromTheFutureMakesNoEventLateInABacklog(int recordsBefore) {
         start(() -> timed(byField()), 0);
-        send("ann", now());
-        runSeconds(1);
 
-        readABacklogThatBeginsInTheFuture();
+        readABacklogThatBeginsInTheFuture(recordsBefore);
 
-        assertThat(published).containsExactlyInAnyOrder("out ann", "out ann", "late ann");
+        assertThat(published).hasSize(recordsBefore).doesNotContain("late ann");
+        assertThat(problems()).anyMatch(problem -> problem.contains("event time leaps"));
     }
 
-    @Test
-    void aRecordFromTheFutureThatIsItsPartitionsFirstMakesNoEventLateInABacklog() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void norDoesItStopAJobThatLimitsTheStep(int recordsBefore) {
         start(() -> timed(byField().steppingAtMost(Duration.ofSeconds(2))), 0);
 
-        readABacklogThatBeginsInTheFuture();
+        readABacklogThatBeginsInTheFuture(recordsBefore);
 
-        assertThat(published).containsExactly("out ann", "out ann");
+        assertThat(published).hasSize(recordsBefore + 2).containsOnly("out ann");
     }
 
-    private void readABacklogThatBeginsInTheFuture() {
+    private void readABacklogThatBeginsInTheFuture(int recordsBefore) {
+        for (int i = 0; i < recordsBefore; i++) {
+            send("ann", now());
+            runSeconds(1);
+        }
         cluster.workers().forEach(Machine::kill);
         long madeMillis = now();
         produce(scenario.partitionOf("ann"), "ann", madeMillis + 130_000, madeMillis + 130_000);
@@ -903,18 +887,6 @@ class TimeUnderFaultsTest {
                         .set(Timer.inProcessingTime(context.timers().nowMillis() + millis)));
     }
 
-    private static Stage.Builder<String, Long> source() {
-        return Job.reading("in", Codecs.STRING, Codecs.LONG).deadLetters("bad").writing(OUT);
-    }
-
-    private static EventTime<Long> byField() {
-        return EventTime.of(Long::longValue, Duration.ofSeconds(2));
-    }
-
-    private static Job timed(EventTime<Long> time) {
-        return source().eventTime(time.lateTo("late")).process((key, _, context) -> context.emit(OUT, key, ""));
-    }
-
     private static Job dropsRepeats() {
         return source().expiring(SEEN, Ttl.inProcessingTime(Duration.ofHours(1)))
                 .onTimer((key, _, context) -> context.emit(OUT, "the timer of " + key, ""))
@@ -928,57 +900,6 @@ class TimeUnderFaultsTest {
                 });
     }
 
-    private void start(Supplier<Job> job, long skewMillis) {
-        Trace.silence();
-        cluster = new Cluster(world, scenario, _ -> job.get());
-        cluster.kafka().observe((partition, _, record) -> {
-            if (List.of("out", "late", "bad").contains(partition.topic())) {
-                published.add(partition.topic() + " " + text(record.key()));
-            }
-        });
-        cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
-        cluster.tap((machine, ports) -> withSkewedBrokers(ports, machine));
-        cluster.start();
-        operator = new Operator(world, scenario, cluster, Optional::empty);
-        operator.client().command(new Command.Rescale(1), _ -> {});
-        runSeconds(5);
-    }
-
-    private Ports withSkewedBrokers(Ports ports, Machine machine) {
-        return LogTap.through(ports, (_, method, arguments) -> switch (method.getName()) {
-            case "nowMillis" -> ports.log().nowMillis() + brokersSkewMillis;
-            case "roughnessMillis" -> (long) method.invoke(ports.log()) + roughnessMillis;
-            case "readOn" -> {
-                readWhenAllowed(ports, machine, arguments);
-                yield null;
-            }
-            default -> method.invoke(ports.log(), arguments);
-        });
-    }
-
-    @SuppressWarnings("unchecked")
-    private void readWhenAllowed(Ports ports, Machine machine, Object[] arguments) {
-        if (machine.host().equals(hostThatReadsNothing)) {
-            ports.loop().schedule(Duration.ofSeconds(1), () -> readWhenAllowed(ports, machine, arguments));
-            return;
-        }
-        ports.log()
-                .readOn(
-                        (Partition) arguments[0],
-                        (long) arguments[1],
-                        (int) arguments[2],
-                        (int) arguments[3],
-                        (Consumer<Result<Records>>) arguments[4]);
-    }
-
-    private List<String> hostsWith(int partition) {
-        return status().workers().stream()
-                .filter(worker ->
-                        worker.ranges().stream().anyMatch(range -> range.range().partition() == partition))
-                .map(worker -> worker.info().address().text().split(":", 2)[0])
-                .toList();
-    }
-
     private Result<ReadAnswer> read(String key) {
         List<Result<ReadAnswer>> answers = new ArrayList<>();
         operator.client().read(Codecs.STRING.encode(key), false, answers::add);
@@ -986,39 +907,7 @@ class TimeUnderFaultsTest {
         return answers.getFirst();
     }
 
-    private List<String> problems() {
-        return status().problems().stream().map(Problem::text).toList();
-    }
-
-    private JobStatus status() {
-        List<Result<JobStatus>> answers = new ArrayList<>();
-        operator.client().status(answers::add);
-        runSeconds(1);
-        return ((Result.Ok<JobStatus>) answers.getFirst()).value();
-    }
-
     private void setWorkersClocks(long skewMillis) {
         cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(skewMillis));
-    }
-
-    private void send(String key, long millis) {
-        produce(scenario.partitionOf(key), key, millis, now());
-    }
-
-    private long produce(int partition, String key, long millis, long stampMillis) {
-        Entry record = new Entry(Codecs.STRING.encode(key), Codecs.LONG.encode(millis), List.of());
-        return cluster.kafka().partitions("in").get(partition).produce(List.of(record), stampMillis, 0);
-    }
-
-    private static String text(byte[] bytes) {
-        return Codecs.STRING.decode(bytes, 0, bytes.length);
-    }
-
-    private long now() {
-        return world.timeline().wallMillis();
-    }
-
-    private void runSeconds(int seconds) {
-        world.timeline().runFor(seconds * Timeline.SECONDS);
     }
 }
