@@ -76,13 +76,13 @@ To refuse or stop a job whose input lacks the limit would not help. The topic ta
 
 What is proved is that no reader can tell, if no range read the record while it was still ahead and lived to commit that. A range that hears of it only after it has read the record, because it or the witness was cut off from the leader, is in the same position, since it may not wait for its neighbours (PR58).
 
-`anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklog` is the second run. Without a limit on the step, the first run gives the same.
+`anEventThatIsDeliveredLongAfterASoundOneIsLateInABacklogOnceThatIsBelieved` is the second run. Without a limit on the step, [both stop and ask](bug-KN5-one-wrong-time.md).
 
 ## Restored jobs, and the step
 A job from a savepoint was let through without the broker's limit, although it has the longest backlog to read. It is refused like a new one (`ChangingInputIT.afterGrowthNothingWrongComesOutAndANewJobGoesOnWithTheState`).
 The limit does nothing about what the topic holds already. For that there is [the limit on a step](bug-A2-rejected-record-moves-watermark.md#a-limit-on-the-step), with which `aRecordFromTheFutureMakesNoEventLateInABacklog` passes.
 
 A partition's first record had no watermark to step from, and set it freely. It now only proposes one, which the second record settles if the two are at most a step apart, and otherwise the third
-(`aRecordFromTheFutureThatIsItsPartitionsFirstMakesNoEventLateInABacklog`). The proposal is stored as a watermark below every real time, so no checkpoint, savepoint or export needed a new field.
+(`norDoesItStopAJobThatLimitsTheStep`). The proposal is stored as a watermark below every real time, so no checkpoint, savepoint or export needed a new field.
 The first attempt always stepped from the earlier of the first two records. A review found that a second record of 1970 would then hold the watermark back for good
 (`anAncientRecordAmongAPartitionsFirstDoesNotKeepItsWatermarkBehind`).

@@ -260,6 +260,18 @@ class WrongTimesTest {
         assertThat(job.take(COUNTS)).containsExactly(entry("bob", 1L));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void twentySecondsAreEnoughToPassAShortIdleTimeout(Disruption disruption) {
+        JobHarness job = counting(BY_FIELD.idleAfter(Duration.ofSeconds(5)), _ -> true, disruption);
+        in(job).send("ann", NOW);
+        job.advance(Duration.ofSeconds(4));
+
+        job.advance(Duration.ofSeconds(20));
+
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 1L));
+    }
+
     @Test
     void aStepOfNothingIsRefused() {
         assertThatThrownBy(() -> BY_FIELD.steppingAtMost(Duration.ZERO)).hasMessageContaining("could never move");

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.port;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -30,8 +31,17 @@ public interface InputLog {
     /**
      * Like {@link JournalLog#extent}, but it fails while a leader of any of the topic's partitions holds records that its followers are slow to take. Readers
      * do not see those, and their sender's other records wait behind them. It may miss those of the last half second.
+     * It also fails while one of those partitions is out of reach, or has too few replicas in sync to take writes.
      */
     void idleExtent(Partition partition, int partitions, Consumer<Result<Log.Extent>> then);
+
+    /**
+     * How long others' senders may need to come back after an outage. By default a Java producer waits 30 s for a silent broker's answer, up
+     * to 12 s for a new connection to it, and a second before it tries the next.
+     */
+    default Duration reconnectTime() {
+        return Duration.ofSeconds(45);
+    }
 
     /** The end that {@link JournalLog#extent} would find, for callers that ask in every round. The calls of one step share their requests. */
     void confirmEnd(Partition partition, Consumer<Result<Long>> then);

@@ -176,6 +176,11 @@ public final class Lifetime {
         }
 
         @Override
+        public Duration reconnectTime() {
+            return outer.log().reconnectTime();
+        }
+
+        @Override
         public long roughnessMillis() {
             return outer.log().roughnessMillis();
         }

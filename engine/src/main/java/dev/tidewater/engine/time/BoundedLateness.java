@@ -45,12 +45,6 @@ public final class BoundedLateness implements WatermarkRule {
     /** An idle partition's watermark moves in steps, since each may cost a commit. */
     private static final long IDLE_STEP_MILLIS = 100;
 
-    /**
-     * After an outage, senders get this long to come back. By default a Java producer waits 30 s for a silent broker's answer, up to 12 s
-     * for a new connection to it, and a second before it tries the next.
-     */
-    public static final long RECONNECT_NANOS = Duration.ofSeconds(45).toNanos();
-
     /** A watermark that was this near the time of day when its range moved shows that no outage came just before. */
     private static final long FRESH_MILLIS = 3_000;
 
@@ -93,6 +87,7 @@ public final class BoundedLateness implements WatermarkRule {
     private long watermark = NONE;
 
     private long inheritedWatermark = NONE;
+    private long reconnectNanos;
     private boolean quiet;
     private long quietSinceNanos;
     private boolean interrupted;
@@ -128,6 +123,11 @@ public final class BoundedLateness implements WatermarkRule {
         watermark = checkpoint.watermark();
         inheritedWatermark = ProposedWatermark.orNone(watermark);
         future.inherit(checkpoint.source().futureRecords());
+    }
+
+    @Override
+    public void awaitSendersFor(Duration reconnectTime) {
+        reconnectNanos = reconnectTime.toNanos();
     }
 
     @Override
@@ -204,7 +204,7 @@ public final class BoundedLateness implements WatermarkRule {
         Duration timeout = time.idleTimeout();
         quietSinceNanos = quiet ? quietSinceNanos : answeredNanos;
         quiet = true;
-        interrupted &= answeredNanos - interruptedNanos < RECONNECT_NANOS;
+        interrupted &= answeredNanos - interruptedNanos < reconnectNanos;
         return timeout == null || interrupted || answeredNanos - quietSinceNanos < TimeUnit.NANOSECONDS.convert(timeout)
                 ? NONE
                 : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
@@ -229,7 +229,7 @@ public final class BoundedLateness implements WatermarkRule {
         if (timeout != null) {
             long quietNanos = Math.min(nanos - quietSinceNanos, TimeUnit.NANOSECONDS.convert(timeout));
             // Several samples can see the same slow write, and it costs the wait for reconnections once.
-            long costNanos = interrupted ? Math.min(nanos - interruptedNanos, RECONNECT_NANOS) : RECONNECT_NANOS;
+            long costNanos = interrupted ? Math.min(nanos - interruptedNanos, reconnectNanos) : reconnectNanos;
             quietSinceNanos = nanos - Math.max(0, quietNanos - costNanos);
         }
         interrupted = true;

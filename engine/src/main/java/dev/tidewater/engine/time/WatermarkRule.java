@@ -5,6 +5,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import java.time.Duration;
 import java.util.Optional;
 
 /** What one range learns about time from all the records of its partition, in order. It may forget: that only delays. */
@@ -17,6 +18,9 @@ public interface WatermarkRule {
 
     /** Tells how the last owner left the range. */
     default void onStart(Checkpoint checkpoint) {}
+
+    /** Tells how long senders may need to come back after an {@linkplain #onInterruption interruption}. */
+    default void awaitSendersFor(Duration reconnectTime) {}
 
     /** The watermark that this record calls for, or {@link #HOLD}. */
     long after(Records records, int index);

@@ -219,6 +219,12 @@ public class MemoryLog implements Log {
     }
 
     /** It has no clock but the loop's. */
+    /** No request gets stuck in memory. Jobs' tests rely on this value, which docs/testing-jobs.md gives. */
+    @Override
+    public Duration reconnectTime() {
+        return Duration.ofSeconds(20);
+    }
+
     @Override
     public long roughnessMillis() {
         return 0;

@@ -6,7 +6,6 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
-import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue.IdleClaim;
 import java.time.Duration;
@@ -106,7 +105,9 @@ final class IdlePartitions {
     private void heed(FollowerWatch watch, InputQueue queue, long roundNanos) {
         boolean isNews = queue.stallsHeeded != watch.stalls();
         queue.stallsHeeded = watch.stalls();
-        if (isNews && watch.hasStalledWithin(patienceNanos(roundNanos) + BoundedLateness.RECONNECT_NANOS)) {
+        if (isNews
+                && watch.hasStalledWithin(
+                        patienceNanos(roundNanos) + log.reconnectTime().toNanos())) {
             if (queue.isGoingIdle()) {
                 queue.idleProblem = Optional.of(describeWait(queue, watch.lastStall()));
             }

@@ -17,6 +17,7 @@ import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.TimeLeaps;
 import dev.tidewater.engine.time.UsedTimes;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.DryCallGate;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.Optional;
@@ -70,17 +71,12 @@ final class SourceReader implements TimeLeaps.Surroundings {
 
     /** Has its queue read from a checkpoint of the range on. */
     void startAt(Checkpoint checkpoint) {
-        queue.start(
-                checkpoint.in(source),
-                context.stages()
-                        .newWatermarkRule(
-                                partition,
-                                history,
-                                context.committer()::counted,
-                                this::watched,
-                                this,
-                                usedTimes,
-                                marks));
+        Optional<WatermarkRule> rule = context.stages()
+                .newWatermarkRule(
+                        partition, history, context.committer()::counted, this::watched, this, usedTimes, marks);
+        rule.ifPresent(
+                it -> it.awaitSendersFor(context.facilities().ports().log().reconnectTime()));
+        queue.start(checkpoint.in(source), rule);
     }
 
     boolean reads(CallSite site) {

@@ -1,0 +1,16 @@
+# KN6. With idleAfter, the events of a sender that cannot send become late
+
+**Open.** With `idleAfter`, a sender that is cut off, lacks its transaction coordinator, or takes over 45 s to reconnect looks idle, and its events go to the late topic. Choose an idle timeout above your senders' `delivery.timeout.ms`.
+
+## How it showed
+Found in an outside test. A transactional sender's coordinator was offline for 45 s, and 1,736 of 2,672 events were late.
+
+## Cause
+In one run a sender has nothing to send, and `idleAfter` must close the windows. In the other it cannot send, and they should stay open. The topic is well and empty in both.
+
+## What was weighed
+The job now heeds [every outage of the topic](bug-PC4-refused-writes-count-as-idleness.md). It could watch `__transaction_state` too, but it does not know its senders' transactional ids, or whether they have any.
+Any coordinator's outage would then hold every job, and each would need the right to describe that topic. That has not been built. Nothing shows a sender that is cut off.
+
+## Test
+`TimeUnderFaultsTest.whatASenderCouldNotSendWhileItsTopicWasWellIsNotLate` is expected to fail.
