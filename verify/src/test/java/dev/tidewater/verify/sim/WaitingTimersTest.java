@@ -70,7 +70,8 @@ class WaitingTimersTest extends StagedCounts {
 
     private List<Long> watermarksThroughHiccups(String timers) {
         send("ann", timers);
-        pass(30);
+        // The partition goes idle only after the 45 s in which senders may reconnect.
+        pass(55);
         for (int hiccup = 0; hiccup < 8; hiccup++) {
             Runnable resume = cluster.workers().getFirst().loop().pause();
             world.timeline().runFor(Duration.ofMillis(800).toNanos());

@@ -96,7 +96,7 @@ public final class InputQueue implements RangeInput {
     private final LongSupplier nanos;
     private final Deque<Share> shares = new ArrayDeque<>();
     private final ArrivalTimes arrivals = new ArrivalTimes();
-    private final KeepingUp keepingUp = new KeepingUp();
+    private KeepingUp keepingUp = new KeepingUp();
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
     private @Nullable AppendTimes appendTimes;
@@ -163,6 +163,7 @@ public final class InputQueue implements RangeInput {
         List<InputBatch> readEarly = shares.stream().map(share -> share.batch).toList();
         clear();
         start = checkpoint;
+        keepingUp = new KeepingUp();
         rule = watermarkRule.orElse(null);
         watermarkRule.ifPresent(it -> it.onStart(checkpoint));
         readOffset = checkpoint.offset();
