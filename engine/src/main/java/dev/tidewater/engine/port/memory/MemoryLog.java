@@ -218,13 +218,13 @@ public class MemoryLog implements Log {
         answer(then, Integer.MAX_VALUE);
     }
 
-    /** It has no clock but the loop's. */
     /** No request gets stuck in memory. Jobs' tests rely on this value, which docs/testing-jobs.md gives. */
     @Override
     public Duration reconnectTime() {
         return Duration.ofSeconds(20);
     }
 
+    /** It has no clock but the loop's. */
     @Override
     public long roughnessMillis() {
         return 0;
