@@ -260,16 +260,14 @@ class WrongTimesTest {
         assertThat(job.take(COUNTS)).containsExactly(entry("bob", 1L));
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void twentySecondsAreEnoughToPassAShortIdleTimeout(Disruption disruption) {
-        JobHarness job = counting(BY_FIELD.idleAfter(Duration.ofSeconds(5)), _ -> true, disruption);
-        in(job).send("ann", NOW);
-        job.advance(Duration.ofSeconds(4));
+    @Test
+    void twentySecondsAreEnoughToPassAShortIdleTimeoutAtANewOwner() {
+        JobHarness job = counting(BY_FIELD.idleAfter(Duration.ofSeconds(5)), _ -> true, Disruption.CRASH);
+        in(job).send("ann", NOW - 10_000).send("ann", NOW - 10_000);
 
         job.advance(Duration.ofSeconds(20));
 
-        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 1L));
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 2L));
     }
 
     @Test
