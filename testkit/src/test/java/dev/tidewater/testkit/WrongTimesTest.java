@@ -261,6 +261,16 @@ class WrongTimesTest {
     }
 
     @Test
+    void twentySecondsAreEnoughToPassAShortIdleTimeoutAtANewOwner() {
+        JobHarness job = counting(BY_FIELD.idleAfter(Duration.ofSeconds(5)), _ -> true, Disruption.CRASH);
+        in(job).send("ann", NOW - 10_000).send("ann", NOW - 10_000);
+
+        job.advance(Duration.ofSeconds(20));
+
+        assertThat(job.take(COUNTS)).containsExactly(entry("ann", 2L));
+    }
+
+    @Test
     void aStepOfNothingIsRefused() {
         assertThatThrownBy(() -> BY_FIELD.steppingAtMost(Duration.ZERO)).hasMessageContaining("could never move");
     }
