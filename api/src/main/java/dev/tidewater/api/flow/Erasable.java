@@ -93,8 +93,11 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     }
 
     @Override
-    public Optional<Timer> successorOf(Timer skipped) {
-        return operator.successorOf(skipped);
+    public void carryOnWithout(Timer skipped, Context context) {
+        if (!skipped.tag().equals(forgetTag)) {
+            context.state(notedTimers).remove(skipped);
+            operator.carryOnWithout(skipped, new Watched(context));
+        }
     }
 
     /** An erasure comes after the records of its instant. */
@@ -128,16 +131,15 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     }
 
     @Override
-    public boolean fireTimerOf(K key, long millis, Context context) {
+    public Optional<Timer> takeTimerOf(long millis, Context context) {
         Iterator<Map.Entry<Timer, Boolean>> noted =
                 context.state(notedTimers).scan(Timer.inEventTime(millis), null).iterator();
         Timer next = noted.hasNext() ? noted.next().getKey() : null;
         if (next == null || next.domain() != Timer.Domain.EVENT_TIME || next.atMillis() != millis) {
-            return false;
+            return Optional.empty();
         }
         context.timers().cancel(next);
-        onTimer(key, next, context);
-        return true;
+        return Optional.of(next);
     }
 
     /** Takes a late record. The others come by {@link #acceptSome}. */

@@ -80,6 +80,12 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Arranging<K, Either<A,
     }
 
     @Override
+    public void onRecordGivenUp(Context context) {
+        lefts.forgetProgress(context);
+        rights.forgetProgress(context);
+    }
+
+    @Override
     public void onTimer(K key, Timer timer, Context context) {
         lefts.onTimer(timer, context);
         rights.onTimer(timer, context);

@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
@@ -36,10 +37,14 @@ interface Operator<K, V> extends Sink<K, V> {
         return Optional.empty();
     }
 
-    /** See {@link dev.tidewater.api.TimerFunction#successorOf}. */
-    default Optional<Timer> successorOf(Timer skipped) {
-        return Optional.empty();
+    /** Gives up the one record or result that a skip of one of its timers stands for. */
+    default void onSkipped(K key, SkippedTimer skip, Context context) {
+        SkippedTimer.giveUp(null, context);
+        carryOnWithout(skip.original(), context);
     }
+
+    /** Does what later results need of a timer that was skipped, and runs none of the job's functions. */
+    default void carryOnWithout(Timer skipped, Context context) {}
 
     default void onTimer(K key, Timer timer, Context context) {
         throw new IllegalStateException("an operator that sets no timers was given " + timer);

@@ -83,6 +83,11 @@ final class RecentRecords<V> {
         return isDone;
     }
 
+    /** Otherwise the instant's next record would begin at the partner where one that is given up had stopped. */
+    void forgetProgress(Context context) {
+        context.state(progress).remove(context.timestampMillis());
+    }
+
     void onTimer(Timer timer, Context context) {
         if (!timer.tag().equals(tag)) {
             return;

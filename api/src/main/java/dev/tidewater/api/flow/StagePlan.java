@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -23,7 +24,13 @@ import java.util.stream.Stream;
  * order in which their timers fire at one instant does not matter.
  */
 final class StagePlan<K, V> {
-    private record Placed<K>(Name name, String tagStart, Operator<K, ?> operator) {}
+    private record Placed<K>(Name name, String tagStart, Operator<K, ?> operator) {
+        boolean owns(Timer timer) {
+            return Name.isOperators(timer)
+                    ? timer.tag().startsWith(tagStart)
+                    : operator.needs().contains(Operator.Needs.WHOLE_CONTEXT);
+        }
+    }
 
     private final Stage.Builder<K, V> builder;
     private final List<StagePlan<?, ?>> senders;
@@ -211,16 +218,13 @@ final class StagePlan<K, V> {
                     } else if (!hasChain) {
                         dispatch(key, Chain.asSet(timer), context);
                     } else if (!Chain.fireIfOwn(timer, context)) {
-                        dispatch(key, Chain.asSet(timer), Chain.forTimer(context, timer));
+                        dispatch(key, Chain.asSet(timer), Chain.forTimer(context, SkippedTimer.originalOf(timer)));
                     }
                 }
 
                 @Override
                 public Optional<Timer> successorOf(Timer skipped) {
-                    return hasChain
-                            ? successorAmongOperators(Chain.asSet(skipped))
-                                    .map(next -> Chain.asStored(next, Chain.depthOf(skipped)))
-                            : successorAmongOperators(skipped);
+                    return successorAmongOperators(skipped).map(SkippedTimer::toTimer);
                 }
             });
         }
@@ -239,28 +243,37 @@ final class StagePlan<K, V> {
         }
     }
 
-    private Optional<Timer> successorAmongOperators(Timer skipped) {
+    /** A call that only gives something up fails if a codec cannot read the state, and then nothing can follow it. */
+    private Optional<SkippedTimer> successorAmongOperators(Timer skipped) {
+        Optional<SkippedTimer> earlier = SkippedTimer.of(skipped);
+        if (earlier.isPresent()) {
+            return earlier.filter(step -> !step.isFound()).map(SkippedTimer::found);
+        }
         return operators.stream()
-                .flatMap(placed -> placed.operator().successorOf(skipped).stream())
-                .findFirst();
+                .filter(placed -> placed.owns(Chain.asSet(skipped))
+                        && placed.operator().needs().contains(Operator.Needs.EVENT_TIME))
+                .findAny()
+                .map(placed -> SkippedTimer.inPlaceOf(skipped));
     }
 
     /** A timer that matches no operator was left by one that an upgrade removed. */
     private void dispatch(K key, Timer timer, Context context) {
-        boolean isOperators = Name.isOperators(timer);
+        Optional<SkippedTimer> skip = SkippedTimer.of(timer);
         for (Placed<K> placed : operators) {
-            if (isOperators
-                    ? timer.tag().startsWith(placed.tagStart())
-                    : placed.operator().needs().contains(Operator.Needs.WHOLE_CONTEXT)) {
-                fire(placed, key, timer, context);
+            if (placed.owns(skip.isPresent() ? skip.get().original() : timer)) {
+                fire(placed, key, timer, skip, context);
             }
         }
     }
 
     /** To drop the timer of a window or a join would lose many records, and the timers that it was to set. */
-    private void fire(Placed<K> placed, K key, Timer timer, Context context) {
+    private void fire(Placed<K> placed, K key, Timer timer, Optional<SkippedTimer> skip, Context context) {
         try {
-            placed.operator().onTimer(key, timer, context);
+            if (skip.isPresent()) {
+                placed.operator().onSkipped(key, skip.get(), context);
+            } else {
+                placed.operator().onTimer(key, timer, context);
+            }
         } catch (BadRecordException e) {
             if (e instanceof UnknownSchemaException
                     || !placed.operator().needs().contains(Operator.Needs.EVENT_TIME)) {

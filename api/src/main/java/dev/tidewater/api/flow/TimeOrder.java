@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -39,10 +40,13 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             order.hold(value, context);
         }
 
-        /** Fires one of the timers that it has for an instant, if any is left. A marked record comes after them all. */
-        default boolean fireTimerOf(K key, long millis, Context context) {
-            return false;
+        /** Cancels and returns one of the timers that it has for an instant, if any is left. A marked record comes after them all. */
+        default Optional<Timer> takeTimerOf(long millis, Context context) {
+            return Optional.empty();
         }
+
+        /** Forgets how far it had come with the record of the call's instant that is given up. */
+        default void onRecordGivenUp(Context context) {}
 
         /** Returns false if the budget ran out. The next call then gives it the same record, to go on with. */
         default boolean acceptSome(K key, V value, Budget budget, Context context) {
@@ -74,6 +78,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             bytes += itemBytes;
             return ++items == 1 || (items <= MOST_ITEMS_PER_CALL && bytes <= MOST_BYTES_PER_CALL && !hasMadeEnough());
         }
+    }
+
+    private interface Taker<V> {
+        /** Returns how many of the sorted records it is done with. See {@link Budget#resumes}. */
+        int take(List<Map.Entry<byte[], V>> records, boolean resumes);
     }
 
     private record Portion<P, V>(List<Map.Entry<P, V>> entries, boolean isLast) {}
@@ -124,11 +133,6 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
-    public Optional<Timer> successorOf(Timer skipped) {
-        return operator.successorOf(skipped);
-    }
-
-    @Override
     public Optional<Panes<V, ?>> panes() {
         return operator.panes().map(Panes::uncombined);
     }
@@ -176,24 +180,84 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     public void onTimer(K key, Timer timer, Context context) {
         if (timer.tag().equals(tag)) {
             release(key, timer.atMillis(), context);
-        } else if (timer.domain() == Timer.Domain.EVENT_TIME
-                && context.state(counts).get(timer.atMillis()) != null) {
-            // An instant's records come before its timers, whatever their tags. One of the records may cancel this
-            // timer.
+        } else if (isBehindRecords(timer, context)) {
+            // One of the records may cancel this timer.
             context.timers().set(timer);
             release(key, timer.atMillis(), context);
         } else if (!marked.owns(timer)) {
             operator.onTimer(key, timer, context);
-        } else if (operator instanceof Arranging<K, V> arranging
-                && arranging.fireTimerOf(key, timer.atMillis(), context)) {
-            context.timers().set(timer);
         } else {
-            marked.take(timer, context).ifPresent(value -> operator.accept(key, value, context));
+            takeTimerBefore(timer, context)
+                    .ifPresentOrElse(
+                            first -> operator.onTimer(key, first, context),
+                            () -> marked.take(timer, context).ifPresent(value -> operator.accept(key, value, context)));
         }
     }
 
-    /** Does one call's worth of an instant, and has the timer fire again if that is not all. */
+    @Override
+    public void onSkipped(K key, SkippedTimer skip, Context context) {
+        Timer timer = skip.original();
+        if (isBehindRecords(timer, context)) {
+            searchInstant(key, skip, context);
+        } else if (marked.owns(timer)) {
+            takeTimerBefore(timer, context)
+                    .ifPresentOrElse(
+                            first -> operator.onSkipped(key, SkippedTimer.inPlaceOf(first), context),
+                            () -> marked.take(timer, context).ifPresent(value -> giveUp(value, context)));
+        } else if (skip.step() == 0 && !timer.tag().equals(tag)) {
+            operator.onSkipped(key, skip, context);
+        }
+    }
+
+    /** An instant's records come before its timers, whatever their tags. */
+    private boolean isBehindRecords(Timer timer, Context context) {
+        return timer.domain() == Timer.Domain.EVENT_TIME && context.state(counts).get(timer.atMillis()) != null;
+    }
+
+    /** If the operator has a timer that comes before a marked record's, the record's is set again. */
+    private Optional<Timer> takeTimerBefore(Timer ofMarked, Context context) {
+        Optional<Timer> first = operator instanceof Arranging<K, V> arranging
+                ? arranging.takeTimerOf(ofMarked.atMillis(), context)
+                : Optional.empty();
+        first.ifPresent(timer -> context.timers().set(ofMarked));
+        return first;
+    }
+
+    /** Takes one step in the search for the record that fails. One that is alone needs no search, which spares a second hang. */
+    private void searchInstant(K key, SkippedTimer skip, Context context) {
+        long millis = skip.original().atMillis();
+        boolean isOwn = skip.original().tag().equals(tag);
+        if (!isOwn && skip.step() == 0) {
+            context.timers().set(skip.original());
+        }
+        if (skip.isFound() || (isOwn && context.state(counts).getOrDefault(millis, 0L) == 1)) {
+            Taker<V> dropFirst = (records, resumes) -> {
+                records.stream().findFirst().ifPresent(first -> giveUp(first.getValue(), context));
+                return Math.min(1, records.size());
+            };
+            release(Timer.inEventTime(millis).tagged(tag), dropFirst, context);
+        } else {
+            Taker<V> tryFirst = (records, resumes) ->
+                    passOn(key, records.subList(0, Math.min(1, records.size())), resumes, context);
+            release(skip.nextStep().toTimer(), tryFirst, context);
+        }
+    }
+
+    private void giveUp(V value, Context context) {
+        SkippedTimer.giveUp(waiting.valueCodec().encode(value), context);
+        if (operator instanceof Arranging<K, V> arranging) {
+            arranging.onRecordGivenUp(context);
+        }
+    }
+
     private void release(K key, long millis, Context context) {
+        Taker<V> passOn = (records, resumes) -> passOn(key, records, resumes, context);
+        release(Timer.inEventTime(millis).tagged(tag), passOn, context);
+    }
+
+    /** Does one call's worth of a timer's instant, and sets that timer if that is not all. */
+    private void release(Timer forTheRest, Taker<V> taker, Context context) {
+        long millis = forTheRest.atMillis();
         MapState<Position, V> arrived = context.state(waiting);
         MapState<byte[], V> ordered = context.state(sorted);
         Portion<Position, V> portion =
@@ -213,13 +277,13 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         boolean isDone;
         if (isWhole || !records.isEmpty()) {
             List<Map.Entry<byte[], V>> rest =
-                    records.subList(isWhole ? passOn(key, records, false, context) : 0, records.size());
+                    records.subList(isWhole ? taker.take(records, false) : 0, records.size());
             rest.forEach(entry -> ordered.put(entry.getKey(), entry.getValue()));
             isDone = rest.isEmpty();
         } else {
             Portion<byte[], V> next =
                     portionOf(ordered.scan(Codecs.LONG.encode(millis), Codecs.LONG.encode(millis + 1)), context);
-            int passed = passOn(key, next.entries(), true, context);
+            int passed = taker.take(next.entries(), true);
             next.entries().subList(0, passed).forEach(entry -> ordered.remove(entry.getKey()));
             isDone = next.isLast() && passed == next.entries().size();
         }
@@ -227,7 +291,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             context.state(counts).remove(millis);
         } else {
             context.state(counts).put(millis, SORTING);
-            context.timers().set(Timer.inEventTime(millis).tagged(tag));
+            context.timers().set(forTheRest);
         }
     }
 

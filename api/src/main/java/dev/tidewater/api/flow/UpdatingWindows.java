@@ -32,7 +32,15 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
      * @param reported the last result's value, if the window has changed since
      * @param isReported whether the last result had this value
      */
-    private record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {}
+    private record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {
+        Cell<A> withoutResult(WindowUpdate.Kind skipped) {
+            return new Cell<>(value, reported, isReported, skipped != WindowUpdate.Kind.EARLY, revision);
+        }
+    }
+
+    private interface Reporter<A> {
+        void report(long window, Cell<A> cell, WindowUpdate.Kind kind);
+    }
 
     private final MapSpec<Long, Cell<A>> byNumber;
     private final String tagStart;
@@ -82,6 +90,16 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
 
     @Override
     public void onTimer(K key, Timer timer, Context context) {
+        fire(timer, (window, cell, kind) -> report(key, window, cell, kind, context), context);
+    }
+
+    /** The window's next result follows the last that was given, in its revision and its previous value. */
+    @Override
+    public void carryOnWithout(Timer skipped, Context context) {
+        fire(skipped, (window, cell, kind) -> context.state(byNumber).put(window, cell.withoutResult(kind)), context);
+    }
+
+    private void fire(Timer timer, Reporter<A> reporter, Context context) {
         if (!timer.tag().startsWith(tagStart)) {
             // It was set by another kind of operator with this name, which an upgrade has removed.
             return;
@@ -93,8 +111,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
             return;
         }
         if (purpose == REPORT) {
-            if (!cell.isReported()) {
-                report(key, window, cell, WindowUpdate.Kind.EARLY, context);
+            if (!cell.isReported() && !cell.isClosed()) {
+                reporter.report(window, cell, WindowUpdate.Kind.EARLY);
             }
         } else if (timer.atMillis() < dueMillis(purpose, window)) {
             // The time zone's rules have changed since the timer was set.
@@ -102,7 +120,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         } else if (purpose == DELETE) {
             context.state(byNumber).remove(window);
         } else if (!cell.isClosed()) {
-            close(key, window, cell, context);
+            close(window, cell, reporter, context);
         }
     }
 
@@ -135,8 +153,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         }
     }
 
-    private void close(K key, long window, Cell<A> cell, Context context) {
-        report(key, window, cell, WindowUpdate.Kind.CLOSED, context);
+    private void close(long window, Cell<A> cell, Reporter<A> reporter, Context context) {
+        reporter.report(window, cell, WindowUpdate.Kind.CLOSED);
         if (latenessMillis == 0) {
             context.state(byNumber).remove(window);
         } else {

@@ -1,5 +1,6 @@
 package dev.tidewater.api.spi;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Counter;
@@ -22,7 +23,7 @@ import java.util.Optional;
  * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is
  * forwarded here and nowhere else. A job has no need of this class.
  */
-public abstract class ForwardingContext implements Context, SourceMark.Carrier {
+public abstract class ForwardingContext implements Context, SourceMark.Carrier, SkippedTimer.Carrier {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -90,6 +91,11 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier {
     @Override
     public void setSourceMark(Optional<SourceMark> mark) {
         SourceMark.set(plain, mark);
+    }
+
+    @Override
+    public void onGivenUp(byte @Nullable [] value) {
+        SkippedTimer.giveUp(value, plain);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -73,7 +74,7 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context, SourceMark.Carrier {
+public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements StateAccess.Misses {
@@ -139,6 +140,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
     private long leastNowMillis;
     private long timestampMillis;
     private boolean keyIsHot;
+    private boolean hasGivenUp;
+    private byte @Nullable [] givenUpValue;
 
     public JobCall(
             Job job,
@@ -358,6 +361,22 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
         return joinCall.released();
     }
 
+    @Override
+    public void onGivenUp(byte @Nullable [] value) {
+        hasGivenUp = true;
+        givenUpValue = value;
+    }
+
+    /** Whether the call of a {@link SkippedTimer} has given up what the skip stands for. */
+    public boolean hasGivenUp() {
+        return hasGivenUp;
+    }
+
+    /** Null unless that was a record. */
+    public byte @Nullable [] givenUpValue() {
+        return givenUpValue;
+    }
+
     public List<Emitted> emitted() {
         return emissions.records();
     }
@@ -530,6 +549,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
         replies.rewind();
         refusal = null;
         sourceMark = Optional.empty();
+        hasGivenUp = false;
+        givenUpValue = null;
         joinCall.begin();
     }
 
@@ -642,7 +663,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
         // Before there is a watermark no time is late, and the one just after it would fit no window and no lifetime.
         boolean ownTime =
                 due.domain() == Timer.Domain.EVENT_TIME || !hasEventTime || watermark.millis() == WatermarkRule.NONE;
-        timestampMillis = ownTime ? due.atMillis() : watermark.millis() + 1;
+        timestampMillis = ownTime ? SkippedTimer.originalOf(due).atMillis() : watermark.millis() + 1;
         function.onTimer(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), due, this);
     }
 

@@ -44,15 +44,15 @@ public final class DeadLetterWriter {
         return count(add(stage.deadLetterTopic(), records, index, reason));
     }
 
-    /** A timer that failed becomes a record with its key and no value. */
-    public boolean add(KeyedTimer failed, long offset, String reason) {
+    /** A timer that failed becomes a record with its key. It has a value only if it stands for a record that was held back. */
+    public boolean add(KeyedTimer failed, byte @Nullable [] value, long offset, String reason) {
         return count(add(
                 stage.deadLetterTopic(),
                 new DeadLetter(
                         partition.index(),
                         PreloadOffsets.shown(offset),
                         failed.key(),
-                        null,
+                        value,
                         failed.timer() + ": " + reason)));
     }
 

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.journal.JournalRecord;
@@ -642,6 +645,9 @@ public final class RangeProcessor {
         }
         switch (window.fire(key, due.get(), nowMillis)) {
             case Outcome.Done _, Outcome.Late _ -> {
+                if (!keepsWhatWasGivenUp(due.get())) {
+                    return block(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
+                }
                 // First, since the call may have set the same timer again.
                 own.onFired(key, due.get());
                 accept(key, due.get());
@@ -653,7 +659,7 @@ public final class RangeProcessor {
                 Optional<JoinState.HeldEvent> held = window.headCall().releasedEvent();
                 boolean isSetAside = held.isPresent()
                         ? rejectsAtHome().add(key.bytes(), held.get(), reason)
-                        : rejectsAtHome().add(due.get(), home.position(), reason);
+                        : rejectsAtHome().add(due.get(), null, home.position(), reason);
                 if (!isSetAside) {
                     return block(
                             siteOf(due.get()),
@@ -668,6 +674,11 @@ public final class RangeProcessor {
                 return awaitSchema(unknown, siteOf(due.get()));
             }
             case Outcome.Failed(Throwable error) -> {
+                Optional<Timer> found = TimerSuccessor.afterSearch(timer, homeStage());
+                if (found.isPresent()) {
+                    replace(key, due.get(), found);
+                    return true;
+                }
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
             }
         }
@@ -682,20 +693,37 @@ public final class RangeProcessor {
         if (skip.isEmpty()) {
             return blockOnHang(site);
         }
-        Optional<JoinTimer> ofJoin = JoinTimer.of(due.timer());
-        if (skip.get().deadLetter() && ofJoin.isEmpty() && !rejectsAtHome().add(due, home.position(), Skips.REASON)) {
+        TimerSuccessor successor = TimerSuccessor.of(due.timer(), homeStage(), skip.get().deadLetter());
+        if (skip.get().deadLetter()
+                && !successor.writesDeadLetter()
+                && !rejectsAtHome().add(due, null, home.position(), Skips.REASON)) {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
+        replace(key, due, successor.timer());
+        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
+        return true;
+    }
+
+    private Stage<?, ?> homeStage() {
+        return workshop.stages().of(sealed.range().partition()).stage();
+    }
+
+    private void replace(CachedKey key, KeyedTimer due, Optional<Timer> successor) {
         window.skip(due);
         RangeTimers own = Objects.requireNonNull(timers);
         own.onFired(key, due);
-        Optional.ofNullable(
-                        workshop.stages().of(sealed.range().partition()).stage().onTimer())
-                .flatMap(function -> function.successorOf(due.timer()))
-                .or(() -> ofJoin.map(timer -> timer.afterSkip(skip.get().deadLetter())))
-                .ifPresent(next -> own.write(key, next, true, Optional.empty()));
-        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
-        return true;
+        successor.ifPresent(next -> own.write(key, next, true, Optional.empty()));
+    }
+
+    /** Writes the dead letter that a skip has asked the head's call for, if any. Returns false if no topic takes it. */
+    private boolean keepsWhatWasGivenUp(KeyedTimer due) {
+        JobCall<?, ?> call = window.headCall();
+        return !call.hasGivenUp()
+                || SkippedTimer.of(due.timer())
+                        .filter(SkippedTimer::deadLetter)
+                        .map(skip -> new KeyedTimer(due.key(), skip.original()))
+                        .map(skipped -> rejectsAtHome().add(skipped, call.givenUpValue(), home.position(), Skips.REASON))
+                        .orElse(true);
     }
 
     /** The head's records, less those that the draft holds back to combine them. */
