@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -24,17 +25,33 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     static final long NEVER = -1;
     static final long AT_ONCE = 0;
 
+    /** If the cell has noted such a timer, its tag ends with a slash and the number of results that the window had given. */
     private static final char REPORT = 'e';
+
     private static final char CLOSE = 'c';
     private static final char DELETE = 'd';
 
     /**
      * @param reported the last result's value, if the window has changed since
      * @param isReported whether the last result had this value
+     * @param revision the last result's, with its bits inverted if the timer of the next is known to be set. Exports name these
+     *     components, and an import wants exactly those, so there can be no other
      */
     private record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {
         Cell<A> withoutResult(WindowUpdate.Kind skipped) {
-            return new Cell<>(value, reported, isReported, skipped != WindowUpdate.Kind.EARLY, revision);
+            return new Cell<>(value, reported, isReported, skipped != WindowUpdate.Kind.EARLY, results());
+        }
+
+        long results() {
+            return hasTimer() ? ~revision : revision;
+        }
+
+        boolean hasTimer() {
+            return revision < 0;
+        }
+
+        Cell<A> withTimer() {
+            return new Cell<>(value, reported, isReported, isClosed, ~results());
         }
     }
 
@@ -105,9 +122,10 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
             return;
         }
         char purpose = timer.tag().charAt(tagStart.length());
-        long window = Long.parseLong(timer.tag().substring(tagStart.length() + 1));
+        String[] numbers = timer.tag().substring(tagStart.length() + 1).split("/", -1);
+        long window = Long.parseLong(numbers[0]);
         Cell<A> cell = context.state(byNumber).get(window);
-        if (cell == null) {
+        if (cell == null || (numbers.length > 1 && Long.parseLong(numbers[1]) != cell.results())) {
             return;
         }
         if (purpose == REPORT) {
@@ -146,11 +164,20 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
                     context);
             return;
         }
-        cells.put(window, after);
-        if (earlyMillis != NEVER && (before == null || before.isReported())) {
+        boolean isFirstChange = before == null || before.isReported();
+        boolean needsTimer = earlyMillis != NEVER && !after.hasTimer();
+        cells.put(window, needsTimer ? awaitReport(window, after, isFirstChange, context) : after);
+    }
+
+    /** An earlier change has set no timer if the code had no early results then, and a skip may have deleted the one that it set. */
+    private Cell<A> awaitReport(long window, Cell<A> cell, boolean isFirstChange, Context context) {
+        boolean isNoted = StoredFormats.notesEarlyTimers(context);
+        if (isNoted || isFirstChange) {
+            String tag = tagStart + REPORT + window + (isNoted ? "/" + cell.results() : "");
             long dueMillis = context.timers().nowMillis() + earlyMillis;
-            context.timers().set(Timer.inProcessingTime(dueMillis).tagged(tagStart + REPORT + window));
+            context.timers().set(Timer.inProcessingTime(dueMillis).tagged(tag));
         }
+        return isNoted ? cell.withTimer() : cell;
     }
 
     private void close(long window, Cell<A> cell, Reporter<A> reporter, Context context) {
@@ -163,7 +190,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     }
 
     private void report(K key, long window, Cell<A> cell, WindowUpdate.Kind kind, Context context) {
-        long revision = cell.revision() + 1;
+        long revision = cell.results() + 1;
         Optional<A> previous = Optional.ofNullable(cell.isReported() ? copyOf(cell.value()) : cell.reported());
         // Later operators may change what they are given.
         A value = copyOf(cell.value());

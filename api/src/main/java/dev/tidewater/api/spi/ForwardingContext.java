@@ -23,7 +23,7 @@ import java.util.Optional;
  * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is
  * forwarded here and nowhere else. A job has no need of this class.
  */
-public abstract class ForwardingContext implements Context, SourceMark.Carrier, SkippedTimer.Carrier {
+public abstract class ForwardingContext implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -96,6 +96,11 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier, 
     @Override
     public void onGivenUp(byte @Nullable [] value) {
         SkippedTimer.giveUp(value, plain);
+    }
+
+    @Override
+    public boolean notesEarlyTimers() {
+        return StoredFormats.notesEarlyTimers(plain);
     }
 
     @Override

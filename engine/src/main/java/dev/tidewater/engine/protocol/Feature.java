@@ -84,6 +84,9 @@ public enum Feature {
     /** An earlier owner says when its own events are late, so that its files are taken from the store. */
     BUSY_SOURCES(1),
 
+    /** A window's cell says whether the timer of its next early result is set. An older build would misread its revision. */
+    NOTED_EARLY_TIMERS(2),
+
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),
 

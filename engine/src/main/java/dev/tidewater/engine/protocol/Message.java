@@ -259,7 +259,8 @@ public sealed interface Message {
             @Field(115) List<HeldRecord> heldRecords,
             @Field(260) List<PendingOutputs> pendingOutputs,
             @Field(261) Optional<PartitionSet> outputScope,
-            @Field(150) List<Address> heirs)
+            @Field(150) List<Address> heirs,
+            @Field(180) List<String> abandonedWindows)
             implements Notice {}
 
     /**

@@ -390,6 +390,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 .compressState(Optional.of(ports.tasks())
                         .filter(_ -> facilities.features().has(Feature.COMPRESSED_STATE)));
         workshop.skips().update(assignment.remedies(), assignment.hungCalls());
+        workshop.draft().combined().stopFor(assignment.abandonedWindows());
         workshop.services().fences().onNews(assignment.sinceFenceMillis());
         workshop.stages().onHeldRecords(assignment.heldRecords());
         idleness.onAssignment();

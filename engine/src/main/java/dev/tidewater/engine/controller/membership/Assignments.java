@@ -1,5 +1,7 @@
 package dev.tidewater.engine.controller.membership;
 
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -63,6 +65,7 @@ public final class Assignments {
             case ControlEvent.Admitted admitted -> {
                 roster.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
                 changed(admitted.admission().term());
+                tellOfAbandonedWindows(admitted.code().schema());
             }
             case ControlEvent.Planned planned -> {
                 planned.released().forEach(this::changed);
@@ -165,6 +168,22 @@ public final class Assignments {
                 .anyMatch(part -> !part.apply(before).equals(part.apply(after)));
     }
 
+    /** Only the first worker with a schema is news. */
+    private void tellOfAbandonedWindows(JobSchema newcomer) {
+        if (state.oneOfEachSchema().noneMatch(member -> member.code().schema().equals(newcomer))
+                && state.oneOfEachSchema()
+                        .anyMatch(member -> !Compatibility.abandonedWindows(member.code().schema(), newcomer).isEmpty())) {
+            changedForAll();
+        }
+    }
+
+    private List<String> abandonedWindowsOf(Member member) {
+        return state.oneOfEachSchema()
+                .flatMap(other -> Compatibility.abandonedWindows(member.code().schema(), other.code().schema()).stream())
+                .distinct()
+                .toList();
+    }
+
     private void changedForAll() {
         state.members().stream().map(Member::term).filter(roster::isAlive).forEach(this::changed);
     }
@@ -203,7 +222,8 @@ public final class Assignments {
                         OutputInheritance.listFor(state, term),
                         Optional.of(state.outputs().scopes().of(term, state.layout()))
                                 .filter(scope -> !scope.isAll()),
-                        OutputInheritance.heirsOf(state, term));
+                        OutputInheritance.heirsOf(state, term),
+ abandonedWindowsOf(member));
                 HeartbeatTracker.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {

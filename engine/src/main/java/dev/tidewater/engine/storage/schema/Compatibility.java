@@ -45,6 +45,18 @@ public final class Compatibility {
                 (now, then) -> unreadableRecords(now, then).map(records -> "cannot read its " + records));
     }
 
+    /** The states in which running code holds records back, and which newer code has given up. */
+    public static List<String> abandonedWindows(JobSchema running, JobSchema newer) {
+        if (newer.abandoned().isEmpty()) {
+            return List.of();
+        }
+        return running.stages().stream()
+                .flatMap(stage -> stage.states().stream()
+                        .map(StateSchema::name)
+                        .filter(state -> !newer.declares(stage.name(), state) && HeldRecords.waitIn(state)))
+                .toList();
+    }
+
     /** Why some code would send a record or a read to another stage or key than a job does, if it would. */
     public static Optional<String> ofWiring(JobSchema code, JobSchema job) {
         return ofEachStage(code, job, Compatibility::ofWiring);

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 
 /** Copies a key's first cells between two names out of memory. Unlike a job's scan, it needs no page beyond its limit. */
 public final class CellRange {
-    /** Judges a cell by its value. One that is left out still counts towards the limit, which bounds what a read loads. */
+    /** Judges a cell by its value. One that is left out counts only towards the bytes that a read may pass. */
     public interface Filter {
         boolean keeps(byte[] bytes, int start, int length);
     }
@@ -22,7 +22,7 @@ public final class CellRange {
     private final int limit;
     private final Filter filter;
     private int count;
-    private long leftOutBytes;
+    private int leftOutBytes;
 
     private CellRange(int limit, Filter filter) {
         this.filter = filter;
@@ -56,15 +56,15 @@ public final class CellRange {
             byte[] value = key.held.encode();
             if (filter.keeps(value, 0, value.length)) {
                 out.add(from, from.length, value, 0, value.length);
+                count++;
             }
-            count++;
             next = CellNames.after(from);
         }
         CellReader cell = new CellReader();
         while (CellNames.compare(next, until) < 0) {
             CachedPage page = key.covering(next);
             if (page == null) {
-                int wantedBytes = LOAD_BYTES_PER_CELL * (limit - count + 1) + 4 * out.size();
+                int wantedBytes = LOAD_BYTES_PER_CELL * (limit - count + 1) + 4 * (out.size() + leftOutBytes);
                 return Optional.of(new PageQuery(key.key, next, until, Math.min(wantedBytes, MOST_BYTES)));
             }
             page.usedLately = true;
@@ -72,14 +72,16 @@ public final class CellRange {
             for (boolean more = cell.reset(page.cells).seek(next);
                     more && cell.compareTo(until) < 0;
                     more = cell.next()) {
-                if (count++ == limit || out.size() + leftOutBytes >= MOST_BYTES) {
+                boolean isKept = filter.keeps(cell.array(), cell.valueStart(), cell.valueLength());
+                if ((isKept && count == limit) || out.size() + leftOutBytes >= MOST_BYTES) {
                     out.add(cell.name(), cell.nameLength(), cell.array(), 0, -1);
                     return Optional.empty();
                 }
-                if (filter.keeps(cell.array(), cell.valueStart(), cell.valueLength())) {
+                if (isKept) {
                     out.add(cell);
+                    count++;
                 } else {
-                    leftOutBytes += cell.valueLength();
+                    leftOutBytes += cell.nameLength() + cell.valueLength();
                 }
             }
             next = page.until;

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.protocol.FeatureGate;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
@@ -74,7 +77,7 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier {
+public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements StateAccess.Misses {
@@ -128,6 +131,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private @Nullable RuntimeException refusal;
 
     private @Nullable VersionLoads versionLoads;
+    private FeatureGate features = new FeatureGate(0);
     private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
     private Optional<SourceMark> sourceMark = Optional.empty();
 
@@ -177,6 +181,15 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     /** Says which range its next calls are for. */
     public void serve(UndeclaredStates.OfRange ofRange) {
         undeclared = ofRange;
+    }
+
+    public void gateBy(FeatureGate ofTerm) {
+        features = ofTerm;
+    }
+
+    @Override
+    public boolean notesEarlyTimers() {
+        return features.has(Feature.NOTED_EARLY_TIMERS);
     }
 
     void placeBy(SourcePlace.Finder ofRange) {

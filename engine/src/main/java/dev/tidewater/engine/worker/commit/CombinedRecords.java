@@ -52,6 +52,11 @@ public final class CombinedRecords {
         return !topics.isEmpty() && features.has(Feature.PARTIAL_AGGREGATES);
     }
 
+    /** Later records for these states go as they are, since other code would drop their partial aggregates, but takes records. */
+    public void stopFor(List<String> abandonedStates) {
+        topics.forEach(topic -> topic.stopIfAmong(abandonedStates));
+    }
+
     /** Returns those of a call's records that it has not held back. */
     public List<Emitted> holdBack(List<Emitted> emitted, Emitter emitter) {
         List<Emitted> rest = new ArrayList<>();

@@ -33,6 +33,7 @@ final class TopicCombiner<V, A> {
     private final CommitDraft draft;
     private final Map<Pane, List<Held>> panes = new LinkedHashMap<>();
     private long bytes;
+    private boolean isStopped;
 
     TopicCombiner(Combiner<V, A> combiner, Codec<V> codec, int output, CommitDraft draft) {
         this.combiner = combiner;
@@ -49,13 +50,17 @@ final class TopicCombiner<V, A> {
             return false;
         }
         boolean mayBeRejected = timestampMillis <= emitter.markedThrough() || pane.number() == Combiner.NO_PANE;
-        if (mayBeRejected || draft.watchesWrites()) {
+        if (mayBeRejected || isStopped || draft.watchesWrites()) {
             release(held);
             return false;
         }
         held.add(new Held(record, emitter));
         bytes += sizeOf(record);
         return true;
+    }
+
+    void stopIfAmong(List<String> states) {
+        isStopped = states.contains(combiner.stateName());
     }
 
     int output() {

@@ -258,7 +258,9 @@ final class CallWindow {
                 (records, index, watermark) -> workshop.facilities().features().has(Feature.SOURCE_MARKS)
                         ? input.placeOf(records, index, watermark)
                         : SourcePlace.UNKNOWN;
-        return workshop.stages().borrow(partition, undeclared, places);
+        JobCall<?, ?> call = workshop.stages().borrow(partition, undeclared, places);
+        call.gateBy(workshop.facilities().features());
+        return call;
     }
 
     private Outcome park(PendingCall pending, Outcome outcome) {

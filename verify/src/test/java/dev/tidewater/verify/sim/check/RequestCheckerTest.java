@@ -58,6 +58,7 @@ class RequestCheckerTest {
                 List.of(),
                 List.of(),
                 Optional.empty(),
+                List.of(),
                 List.of()));
         ask("0");
         ask("1");
