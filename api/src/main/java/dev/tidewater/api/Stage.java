@@ -178,6 +178,11 @@ public final class Stage<K, V> {
         return parts.needsWholeBacklog;
     }
 
+    /** Whether an erasure must cancel timers that run a function of the job. A window's find no state, and do nothing. */
+    public boolean erasesFunctionsTimers() {
+        return parts.erasesFunctionsTimers;
+    }
+
     /** Where late events go instead of to the function, if anywhere. */
     public @Nullable String lateTopic() {
         return parts.eventTime == null ? null : parts.eventTime.lateTopic();
@@ -324,6 +329,12 @@ public final class Stage<K, V> {
         /** Blocks even where compaction has removed a record from before the job was created, unless it is {@link #acceptingCompaction}. */
         public Builder<K, V> needingWholeBacklog() {
             parts.needsWholeBacklog = true;
+            return this;
+        }
+
+        /** A pipeline says this by itself. See {@link Stage#erasesFunctionsTimers}. */
+        public Builder<K, V> erasingFunctionsTimers() {
+            parts.erasesFunctionsTimers = true;
             return this;
         }
 

@@ -23,6 +23,7 @@ final class StageParts<K, V> implements Cloneable {
     boolean needsOnlyLatestRows;
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
+    boolean erasesFunctionsTimers;
     boolean readsVersions;
 
     @Nullable

@@ -13,6 +13,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.ErasableTimers;
 import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredExpiry;
@@ -60,7 +61,7 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
         this.codec = codec;
         this.outputs = outputs;
         this.latenessMillis = latenessMillis;
-        this.notedTimers = new MapSpec<>(name.state("timers"), NotedTimers.CODEC, Codecs.BOOLEAN);
+        this.notedTimers = new MapSpec<>(name.state(ErasableTimers.STATE), NotedTimers.CODEC, Codecs.BOOLEAN);
         this.erasedAt = new ValueSpec<>(name.state(SourceMark.ERASED_AT), Codecs.LONG);
         this.forgetTag = name.tag("forget");
     }

@@ -248,6 +248,9 @@ public final class KeyedFlow<K, V> {
                 new Erasable<>(name, operator, valueCodec(), cause.outputs(), allowedLatenessMillis());
         StagePlan<K, ?> stage = both.leadTo(name, new TimeOrder<>(name, both.requireValueCodec(), erasable));
         cause.outputs().forEach(stage.builder()::writing);
+        if (operator instanceof Processing<K, V, ?> function && function.handlesTimers()) {
+            stage.builder().erasingFunctionsTimers();
+        }
         stage.joinsStreamFrom(senders());
         return stage;
     }

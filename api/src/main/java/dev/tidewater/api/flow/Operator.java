@@ -1,10 +1,10 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SkippedTimer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

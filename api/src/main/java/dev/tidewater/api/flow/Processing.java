@@ -8,6 +8,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.GuardedTimers;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,6 +32,13 @@ final class Processing<K, V, R> implements Operator<K, V> {
     static IllegalArgumentException sharing(Name function, String state) {
         return new IllegalArgumentException("function " + function + " would share the state '" + state
                 + "' with an operator in its stage; give the function's state another name");
+    }
+
+    /** A function that does not override {@code onTimer} can have no timers. */
+    boolean handlesTimers() {
+        return Arrays.stream(function.getClass().getMethods())
+                .anyMatch(method ->
+                        method.getName().equals("onTimer") && method.getDeclaringClass() != ProcessFunction.class);
     }
 
     @Override

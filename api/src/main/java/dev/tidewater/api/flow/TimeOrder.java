@@ -1,6 +1,5 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -10,6 +9,7 @@ import dev.tidewater.api.Scan;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SkippedTimer;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -211,7 +211,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     /** An instant's records come before its timers, whatever their tags. */
     private boolean isBehindRecords(Timer timer, Context context) {
-        return timer.domain() == Timer.Domain.EVENT_TIME && context.state(counts).get(timer.atMillis()) != null;
+        return timer.domain() == Timer.Domain.EVENT_TIME
+                && context.state(counts).get(timer.atMillis()) != null;
     }
 
     /** If the operator has a timer that comes before a marked record's, the record's is set again. */
@@ -276,8 +277,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
                 portion.isLast() && (isUntouched || context.state(counts).getOrDefault(millis, 0L) != SORTING);
         boolean isDone;
         if (isWhole || !records.isEmpty()) {
-            List<Map.Entry<byte[], V>> rest =
-                    records.subList(isWhole ? taker.take(records, false) : 0, records.size());
+            List<Map.Entry<byte[], V>> rest = records.subList(isWhole ? taker.take(records, false) : 0, records.size());
             rest.forEach(entry -> ordered.put(entry.getKey(), entry.getValue()));
             isDone = rest.isEmpty();
         } else {

@@ -1,6 +1,5 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -9,6 +8,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

@@ -23,7 +23,8 @@ public record ErasableTimers(String operator, MapSpec<Timer, Boolean> list) {
                 .filter(name -> stage.isInternal() && name.endsWith("." + SourceMark.ERASED_AT))
                 .map(name -> name.substring(0, name.length() - SourceMark.ERASED_AT.length()))
                 .flatMap(operator -> stage.states().stream()
-                        .filter(state -> state instanceof MapSpec && state.name().equals(operator + STATE))
+                        .filter(state ->
+                                state instanceof MapSpec && state.name().equals(operator + STATE))
                         .map(list -> new ErasableTimers(operator, (MapSpec<Timer, Boolean>) list)))
                 .findFirst();
     }

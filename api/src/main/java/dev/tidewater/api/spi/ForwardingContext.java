@@ -1,6 +1,5 @@
 package dev.tidewater.api.spi;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Counter;
@@ -18,6 +17,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is

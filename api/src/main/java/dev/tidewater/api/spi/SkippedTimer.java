@@ -28,8 +28,7 @@ public record SkippedTimer(Timer original, long step, boolean isFound, boolean d
     private static final String DEPTH = "((?:\\x{10FFFF}.)?)";
 
     private static final Pattern ANY_TAG = Pattern.compile(DEPTH + "(.*)", Pattern.DOTALL);
-    private static final Pattern OWN_TAG =
-            Pattern.compile(DEPTH + MARK + "(\\d{1,18})(f?)(d?):(.*)", Pattern.DOTALL);
+    private static final Pattern OWN_TAG = Pattern.compile(DEPTH + MARK + "(\\d{1,18})(f?)(d?):(.*)", Pattern.DOTALL);
 
     /** A context that can be told what its call has given up. */
     public interface Carrier {

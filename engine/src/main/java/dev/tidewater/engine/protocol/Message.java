@@ -241,6 +241,7 @@ public sealed interface Message {
      * @param trust empty if there is nothing to say
      * @param pendingOutputs its own, and those of its ranges' earlier owners
      * @param outputScope the partitions that it may publish to, or empty for all
+     * @param abandonedWindows the states of its windows that another worker's code has given up, and would drop partial aggregates for
      */
     @Case(7)
     record Assignment(

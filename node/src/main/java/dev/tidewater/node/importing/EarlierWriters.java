@@ -1,6 +1,7 @@
 package dev.tidewater.node.importing;
 
 import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
@@ -38,6 +39,7 @@ final class EarlierWriters {
         JobSchema own = new JobSchema(importing.stages(), abandoned, true).withPrints(importing.prints());
         Set<Place> kept = new HashSet<>();
         for (StageLayout stage : stages) {
+            requireSameSides(own, exported, stage.stage().name());
             if (stage.keepsRecordBytes()) {
                 requireSameRecords(own, exported, stage.stage().name());
             }
@@ -67,6 +69,17 @@ final class EarlierWriters {
         }
         return Stream.concat(writers.stream().filter(writer -> !writer.equals(own)), Stream.of(own))
                 .toList();
+    }
+
+    /** A join's cells say only that a record is left or right, even those that are rebuilt from their fields. */
+    private static void requireSameSides(JobSchema own, List<JobSchema> exported, String stage) {
+        exported.stream()
+                .filter(writer -> writer.stageNames().contains(stage))
+                .flatMap(writer -> GraphDiff.swappedSides(stage, writer, own).stream())
+                .findFirst()
+                .ifPresent(obstacle -> {
+                    throw refusal("its stage " + stage + " " + obstacle);
+                });
     }
 
     /** The events and rows that a join holds are not rebuilt from their fields. */

@@ -3,6 +3,7 @@ package dev.tidewater.node.importing;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.ErasableTimers;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Keys;
@@ -20,6 +21,7 @@ import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,7 @@ public final class PartitionWriter {
         private final StageLayout stage;
         private final int partition;
         private final Import.Source source;
+        private final Optional<ErasableTimers> erasable;
         private final CellReader reader = new CellReader();
         private byte[] key = Cell.NONE;
         private @Nullable Cell previous;
@@ -97,6 +100,7 @@ public final class PartitionWriter {
             this.stage = stage;
             this.partition = partition;
             this.source = source;
+            this.erasable = ErasableTimers.of(stage.stage());
         }
 
         boolean visit(Groups group) {
@@ -150,8 +154,19 @@ public final class PartitionWriter {
                 PartitionWriter.this.put(partition, key, cell.state(), Codecs.LONG.encode(end++), cell.value());
             } else if (Arrays.equals(cell.state(), Cell.TIMER)) {
                 putTimer(cell.subKey(), cell.value());
+                erasable.ifPresent(
+                        timers -> list(KeyedTimer.named(cell.subKey()).timer(), timers));
             } else if (!Arrays.equals(cell.state(), Cell.KEY)) {
                 PartitionWriter.this.put(partition, key, cell.state(), cell.subKey(), cell.value());
+            }
+        }
+
+        private void list(Timer timer, ErasableTimers timers) {
+            if (timers.includes(timer)) {
+                put(
+                        timers.list().name(),
+                        timers.list().keyCodec().encode(timer),
+                        timers.list().valueCodec().encode(true));
             }
         }
 

@@ -13,6 +13,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
@@ -66,6 +67,7 @@ class ImportedFieldsTest {
 
     record Link(Link next) {}
 
+    private static final Output<String, String> OUT = Output.appends("out", Codecs.STRING, Codecs.STRING);
     private static final String BILL = "{'events':3,'amount':300}";
 
     @TempDir
@@ -300,6 +302,54 @@ class ImportedFieldsTest {
         assertThat(obstacle(both, again)).isEmpty();
         assertThat(obstacle(keeping(new Versioned(2, Set.of())), again).orElseThrow())
                 .contains("stored as 'count/1'");
+    }
+
+    @Test
+    void theSidesOfAJoinCannotBeSwapped() throws IOException {
+        Job job = pairing("in", "other");
+        String export = export(write(job, timer("")), job);
+
+        assertThat(obstacle(job, write(job, export))).isEmpty();
+        assertThatThrownBy(() -> write(pairing("other", "in"), export)).hasMessageContaining("put the sides back");
+    }
+
+    @Test
+    void anErasureIsToldOfItsFunctionsTimersAndOfNoOthers() throws IOException {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in"))
+                .byKey()
+                .erasedBy(pipeline.table(timed("other")))
+                .<String>process("f", (_, _, _, _) -> {})
+                .to(OUT);
+        Job job = pipeline.job();
+
+        String export = export(write(job, timer("remind") + timer("\\u0002f.w")), job);
+
+        for (String lines : List.of(export, export(write(job, export), job))) {
+            assertThat(lines.lines().filter(line -> line.contains("\"f.timers\"")))
+                    .singleElement()
+                    .asString()
+                    .contains("remind");
+        }
+    }
+
+    private static String timer(String tag) {
+        return ("{'type':'timer','stage':'f','key':'ann','domain':'event_time','at':9,'tag':'" + tag + "'}\n")
+                .replace('\'', '"');
+    }
+
+    private static Job pairing(String left, String right) {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed(left))
+                .byKey()
+                .intervalJoin("f", pipeline.from(timed(right)).byKey(), Duration.ZERO, Duration.ZERO, String::concat)
+                .to(OUT);
+        return pipeline.job();
+    }
+
+    private static Stage.Builder<String, String> timed(String topic) {
+        return Job.reading(topic, Codecs.STRING, Codecs.STRING)
+                .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late"));
     }
 
     private record Versioned(int version, Set<String> olderFormats) implements Codec<Long> {

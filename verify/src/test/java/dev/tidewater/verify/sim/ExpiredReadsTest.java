@@ -62,13 +62,19 @@ class ExpiredReadsTest {
         byte[] start = CellNames.startOf("seen.ttl");
         JobSchema.Formats formats =
                 JobSchema.formatsOf(cluster.job().stages().getFirst().states().getFirst());
+        for (int limit : List.of(10, 1)) {
+            assertThat(namesOf(start, limit, formats)).containsExactly("third");
+        }
+    }
+
+    private List<String> namesOf(byte[] start, int limit, JobSchema.Formats formats) {
         CellReader cells = new CellReader()
-                .reset(read(Optional.of(new Selection(start, CellNames.endOfState(start), 10, formats))));
+                .reset(read(Optional.of(new Selection(start, CellNames.endOfState(start), limit, formats))));
         List<String> names = new ArrayList<>();
         while (cells.next()) {
             names.add(Codecs.STRING.decode(cells.name(), start.length, cells.nameLength() - start.length));
         }
-        assertThat(names).containsExactly("third");
+        return names;
     }
 
     private static Job job(Timer.Domain domain) {

@@ -182,7 +182,10 @@ public final class GraphDrainer {
         if (state.members().stream().anyMatch(member -> state.isOfFormerGraph(member.term()))) {
             return Optional.of("the workers of the graph before have yet to leave");
         }
-        if (state.remedies().standing().stream().anyMatch(applied -> applied.remedy() instanceof Remedy.SkipRecord)) {
+        // A forced order may name a timer that does not exist. One that does is still skipped when it falls due.
+        if (state.remedies().standing().stream()
+                .anyMatch(applied -> applied.remedy() instanceof Remedy.SkipRecord skip
+                        && !(skip.force() && skip.site().isTimer()))) {
             return Optional.of("a skip-record order has yet to take effect");
         }
         return Optional.empty();

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.controller.membership;
 
-import dev.tidewater.engine.storage.schema.JobSchema;
-import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -21,6 +19,8 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -172,14 +172,19 @@ public final class Assignments {
     private void tellOfAbandonedWindows(JobSchema newcomer) {
         if (state.oneOfEachSchema().noneMatch(member -> member.code().schema().equals(newcomer))
                 && state.oneOfEachSchema()
-                        .anyMatch(member -> !Compatibility.abandonedWindows(member.code().schema(), newcomer).isEmpty())) {
+                        .anyMatch(member -> !Compatibility.abandonedWindows(
+                                        member.code().schema(), newcomer)
+                                .isEmpty())) {
             changedForAll();
         }
     }
 
     private List<String> abandonedWindowsOf(Member member) {
         return state.oneOfEachSchema()
-                .flatMap(other -> Compatibility.abandonedWindows(member.code().schema(), other.code().schema()).stream())
+                .flatMap(
+                        other -> Compatibility.abandonedWindows(
+                                member.code().schema(), other.code().schema())
+                                .stream())
                 .distinct()
                 .toList();
     }
@@ -223,7 +228,7 @@ public final class Assignments {
                         Optional.of(state.outputs().scopes().of(term, state.layout()))
                                 .filter(scope -> !scope.isAll()),
                         OutputInheritance.heirsOf(state, term),
- abandonedWindowsOf(member));
+                        abandonedWindowsOf(member));
                 HeartbeatTracker.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.remedies;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.LoggedRemedies;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.port.Position;
@@ -86,6 +87,10 @@ final class RecordSkipper {
     }
 
     boolean isSpent(long nonce, Remedy.SkipRecord skip) {
+        if (sites.partitionOf(skip.site()).isEmpty()) {
+            // A change of the graph has dropped its stage.
+            return true;
+        }
         return skip.site().isTimer()
                 ? sites.tenuresAt(skip.site())
                         .flatMap(tenure -> roster.reportOf(tenure.owner()).stream())
@@ -123,7 +128,14 @@ final class RecordSkipper {
                 .toList();
         boolean hasHung = context.state().hungCalls().stream()
                 .anyMatch(call -> !call.lifted() && call.site().equals(site));
-        if (skip.force() || hasHung || blockers.contains(site) || stuck.sites().anyMatch(site::equals)) {
+        if (hasHung || blockers.contains(site) || stuck.sites().anyMatch(site::equals)) {
+            return Optional.empty();
+        }
+        LoggedRemedies orders = context.state().remedies();
+        if (site.isTimer() && orders.hasSkipped(site) && !orders.isSkipping(site)) {
+            return Optional.of(site + " has been skipped already, and no range is blocked on it now");
+        }
+        if (skip.force()) {
             return Optional.empty();
         }
         return Optional.of("no range is blocked on " + site
@@ -134,6 +146,9 @@ final class RecordSkipper {
     private String consequence(Remedy.SkipRecord skip) {
         CallSite site = skip.site();
         return "The job's code is not run for " + site + ", so whatever it would have written or emitted is lost. "
+                + (site.isTimer()
+                        ? "If the timer releases several records that an operator has held back, they are run one by one, and only the first that fails is given up. "
+                        : "")
                 + (skip.deadLetter()
                         ? "It goes to topic " + deadLetterTopic(site).orElseThrow() + "."
                         : "It is dropped, and no copy is kept.")

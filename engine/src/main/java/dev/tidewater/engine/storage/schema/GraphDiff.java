@@ -2,6 +2,7 @@ package dev.tidewater.engine.storage.schema;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.ErasableTimers;
 import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
 import java.util.ArrayList;
@@ -117,7 +118,21 @@ public final class GraphDiff {
 
     private Optional<String> obstacleIn(Stage<?, ?> stage) {
         String name = stage.name();
-        return (isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name)).or(() -> missingRows(stage));
+        return (isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name))
+                .or(() -> missingRows(stage))
+                .or(() -> unlistedTimers(stage));
+    }
+
+    /** Timers are stored by their times, so an erasure finds only those that were listed under their key when they were set. */
+    private Optional<String> unlistedTimers(Stage<?, ?> stage) {
+        return ErasableTimers.of(stage)
+                .filter(timers -> stage.erasesFunctionsTimers()
+                        && before.hasTimersIn(stage.name())
+                        && !before.declares(stage.name(), timers.list().name()))
+                .map(_ ->
+                        "would gain erasedBy(...), and an erasure would miss the timers that its function has set so far."
+                                + " To keep its state and timers, stop at a savepoint, export that, import the export with the new code, and start a"
+                                + " new job from the import. Or give the function a new name to start it empty");
     }
 
     private Optional<String> obstacleInKept(String stage) {
@@ -141,7 +156,7 @@ public final class GraphDiff {
                 .map(
                         "would begin to get records from stage %s, whose watermark may be behind its own, so they would be late. Give one of the two a new name to start it empty"
                                 ::formatted)
-                .or(() -> swappedSides(stage))
+                .or(() -> swappedSides(stage, before, after))
                 .or(() -> staleRows(stage));
     }
 
@@ -186,8 +201,11 @@ public final class GraphDiff {
                 });
     }
 
-    /** It goes by topics too, since the stages that read them may have been renamed. */
-    private Optional<String> swappedSides(String stage) {
+    /**
+     * Why a stage of both schemas would take one side's records for the other's, if it would. It goes by topics too, since the stages
+     * that read them may have been renamed.
+     */
+    public static Optional<String> swappedSides(String stage, JobSchema before, JobSchema after) {
         for (int side = LEFT; side <= RIGHT; side++) {
             int other = LEFT + RIGHT - side;
             if (hasCrossed(

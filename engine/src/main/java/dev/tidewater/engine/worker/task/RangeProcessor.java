@@ -1,10 +1,9 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.port.JobFailure;
-import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Loop;
@@ -47,7 +46,6 @@ import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinState;
-import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
@@ -693,7 +691,8 @@ public final class RangeProcessor {
         if (skip.isEmpty()) {
             return blockOnHang(site);
         }
-        TimerSuccessor successor = TimerSuccessor.of(due.timer(), homeStage(), skip.get().deadLetter());
+        TimerSuccessor successor =
+                TimerSuccessor.of(due.timer(), homeStage(), skip.get().deadLetter());
         if (skip.get().deadLetter()
                 && !successor.writesDeadLetter()
                 && !rejectsAtHome().add(due, null, home.position(), Skips.REASON)) {
@@ -722,7 +721,8 @@ public final class RangeProcessor {
                 || SkippedTimer.of(due.timer())
                         .filter(SkippedTimer::deadLetter)
                         .map(skip -> new KeyedTimer(due.key(), skip.original()))
-                        .map(skipped -> rejectsAtHome().add(skipped, call.givenUpValue(), home.position(), Skips.REASON))
+                        .map(skipped ->
+                                rejectsAtHome().add(skipped, call.givenUpValue(), home.position(), Skips.REASON))
                         .orElse(true);
     }
 

@@ -19,7 +19,8 @@ record TimerSuccessor(Optional<Timer> timer, boolean writesDeadLetter) {
         }
         Optional<Timer> next = askedOf(stage, skipped);
         return next.flatMap(SkippedTimer::of)
-                .map(step -> new TimerSuccessor(Optional.of(step.withDeadLetter(deadLetter).toTimer()), true))
+                .map(step -> new TimerSuccessor(
+                        Optional.of(step.withDeadLetter(deadLetter).toTimer()), true))
                 .orElse(new TimerSuccessor(next, false));
     }
 

@@ -3,19 +3,23 @@ package dev.tidewater.engine.storage.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -179,6 +183,34 @@ class GraphDiffTest {
                 .contains("would send stage last the records of gone", "--start gone=resume");
         assertThat(obstacle(erasing.apply("old"), erasing.apply("new"), Map.of("new", StartKind.RESUME)))
                 .isEmpty();
+    }
+
+    @Test
+    void aFunctionCannotGainAnErasureThatWouldMissItsTimers() {
+        ProcessFunction<String, String, String> plain = (_, value, _, out) -> out.accept(value);
+        ProcessFunction<String, String, String> withTimers = new ProcessFunction<>() {
+            @Override
+            public void process(String key, String value, Context context, Consumer<String> out) {}
+
+            @Override
+            public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {}
+        };
+        Job running = processing("f", withTimers, false);
+        Job erasing = processing("f", withTimers, true);
+
+        assertThat(obstacle(running, erasing, Map.of())).contains("an erasure would miss the timers");
+        assertThat(obstacle(erasing, erasing, Map.of())).isEmpty();
+        assertThat(obstacle(running, processing("g", withTimers, true), Map.of()))
+                .isEmpty();
+        assertThat(obstacle(processing("f", plain, false), processing("f", plain, true), Map.of()))
+                .isEmpty();
+    }
+
+    private static Job processing(String name, ProcessFunction<String, String, String> function, boolean erases) {
+        return job(pipeline -> {
+            var keyed = pipeline.from(timed("in")).keyBy(value -> value, Codecs.STRING, Codecs.STRING);
+            return (erases ? keyed.erasedBy(pipeline.table(timed("gone"))) : keyed).process(name, function);
+        });
     }
 
     @Test
