@@ -199,7 +199,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         Timer timer = skip.original();
         if (isBehindRecords(timer, context)) {
             searchInstant(key, skip, context);
-        } else if (marked.owns(timer)) {
+        } else if (skip.step() == 0 && marked.owns(timer)) {
             takeTimerBefore(timer, context)
                     .ifPresentOrElse(
                             first -> operator.onSkipped(key, SkippedTimer.inPlaceOf(first), context),
@@ -258,7 +258,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     /** Does one call's worth of a timer's instant, and sets that timer if that is not all. */
     private void release(Timer forTheRest, Taker<V> taker, Context context) {
-        long millis = forTheRest.atMillis();
+        long millis = SkippedTimer.originalOf(forTheRest).atMillis();
         MapState<Position, V> arrived = context.state(waiting);
         MapState<byte[], V> ordered = context.state(sorted);
         Portion<Position, V> portion =
