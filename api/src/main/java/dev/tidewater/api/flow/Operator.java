@@ -37,6 +37,11 @@ interface Operator<K, V> extends Sink<K, V> {
         return Optional.empty();
     }
 
+    /** See {@link dev.tidewater.api.TimerFunction#successorOf}. One that needs its state to go on answers with a {@link SkippedTimer}. */
+    default Optional<Timer> successorOf(Timer skipped) {
+        return Optional.empty();
+    }
+
     /** Gives up the one record or result that a skip of one of its timers stands for. */
     default void onSkipped(K key, SkippedTimer skip, Context context) {
         SkippedTimer.giveUp(null, context);
@@ -44,7 +49,9 @@ interface Operator<K, V> extends Sink<K, V> {
     }
 
     /** Does what later results need of a timer that was skipped, and runs none of the job's functions. */
-    default void carryOnWithout(Timer skipped, Context context) {}
+    default void carryOnWithout(Timer skipped, Context context) {
+        successorOf(skipped).ifPresent(context.timers()::set);
+    }
 
     default void onTimer(K key, Timer timer, Context context) {
         throw new IllegalStateException("an operator that sets no timers was given " + timer);

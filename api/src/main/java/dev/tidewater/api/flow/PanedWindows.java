@@ -83,10 +83,11 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
 
     /** The next window may have no pane, and then gives nothing. */
     @Override
-    public void carryOnWithout(Timer skipped, Context context) {
-        long nextStart = grid.startOfClosed(skipped) + grid.slide();
-        context.state(byStart).removeRange(null, nextStart);
-        awaitWindow(nextStart, context);
+    public Optional<Timer> successorOf(Timer skipped) {
+        return skipped.tag().equals(tag)
+                ? Optional.of(
+                        grid.closing(grid.startOfClosed(skipped) + grid.slide()).tagged(tag))
+                : Optional.empty();
     }
 
     private void awaitWindow(long start, Context context) {

@@ -224,7 +224,10 @@ final class StagePlan<K, V> {
 
                 @Override
                 public Optional<Timer> successorOf(Timer skipped) {
-                    return successorAmongOperators(skipped).map(SkippedTimer::toTimer);
+                    return hasChain
+                            ? successorAmongOperators(Chain.asSet(skipped))
+                                    .map(next -> Chain.asStored(next, Chain.depthOf(skipped)))
+                            : successorAmongOperators(skipped);
                 }
             });
         }
@@ -244,16 +247,16 @@ final class StagePlan<K, V> {
     }
 
     /** A call that only gives something up fails if a codec cannot read the state, and then nothing can follow it. */
-    private Optional<SkippedTimer> successorAmongOperators(Timer skipped) {
+    private Optional<Timer> successorAmongOperators(Timer skipped) {
         Optional<SkippedTimer> earlier = SkippedTimer.of(skipped);
         if (earlier.isPresent()) {
-            return earlier.filter(step -> !step.isFound()).map(SkippedTimer::found);
+            return earlier.filter(step -> !step.isFound())
+                    .map(step -> step.found().toTimer());
         }
         return operators.stream()
-                .filter(placed -> placed.owns(Chain.asSet(skipped))
-                        && placed.operator().needs().contains(Operator.Needs.EVENT_TIME))
-                .findAny()
-                .map(placed -> SkippedTimer.inPlaceOf(skipped));
+                .filter(placed -> placed.owns(skipped))
+                .flatMap(placed -> placed.operator().successorOf(skipped).stream())
+                .findFirst();
     }
 
     /** A timer that matches no operator was left by one that an upgrade removed. */

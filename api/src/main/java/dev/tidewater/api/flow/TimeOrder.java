@@ -133,6 +133,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
+    public Optional<Timer> successorOf(Timer skipped) {
+        return Optional.of(SkippedTimer.inPlaceOf(skipped).toTimer());
+    }
+
+    @Override
     public Optional<Panes<V, ?>> panes() {
         return operator.panes().map(Panes::uncombined);
     }

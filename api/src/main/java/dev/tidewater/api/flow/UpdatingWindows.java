@@ -7,6 +7,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
@@ -108,6 +109,11 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     @Override
     public void onTimer(K key, Timer timer, Context context) {
         fire(timer, (window, cell, kind) -> report(key, window, cell, kind, context), context);
+    }
+
+    @Override
+    public Optional<Timer> successorOf(Timer skipped) {
+        return Optional.of(SkippedTimer.inPlaceOf(skipped).toTimer());
     }
 
     /** The window's next result follows the last that was given, in its revision and its previous value. */

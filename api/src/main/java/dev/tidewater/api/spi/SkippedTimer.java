@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * fails, and replaces its timer with {@link #found}.
  *
  * <p>It is stored a millisecond before the original, so that no other timer of that instant comes between its steps. Its call has the
- * original's time. Savepoints keep the tag. That matches no operator, so a build that does not know it ignores it.
+ * original's time. Savepoints keep the tag.
  *
  * @param step how many calls the search has taken, so that a call that hangs has a name of its own
  * @param isFound whether the call of this step has failed, so that its record is the one to give up

@@ -693,6 +693,10 @@ public final class RangeProcessor {
         }
         TimerSuccessor successor =
                 TimerSuccessor.of(due.timer(), homeStage(), skip.get().deadLetter());
+        Optional<String> lack = successor.lackOfLevel(workshop.facilities().features());
+        if (lack.isPresent()) {
+            return block(site, lack.get(), null);
+        }
         if (skip.get().deadLetter()
                 && !successor.writesDeadLetter()
                 && !rejectsAtHome().add(due, null, home.position(), Skips.REASON)) {

@@ -3,6 +3,8 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SkippedTimer;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import java.util.Optional;
 
@@ -28,6 +30,15 @@ record TimerSuccessor(Optional<Timer> timer, boolean writesDeadLetter) {
     static Optional<Timer> afterSearch(Timer failed, Stage<?, ?> stage) {
         return SkippedTimer.of(failed)
                 .flatMap(step -> askedOf(stage, failed).filter(step.found().toTimer()::equals));
+    }
+
+    /** Why the skip must wait, if it must. */
+    Optional<String> lackOfLevel(FeatureGate features) {
+        return timer.flatMap(SkippedTimer::of)
+                .filter(_ -> !features.has(Feature.EXACT_SKIPS))
+                .map(_ ->
+                        "its skip waits, since below feature level %d it would also lose other records or later results. Run 'tidewater raise-feature-level --yes'"
+                                .formatted(Feature.EXACT_SKIPS.level()));
     }
 
     private static Optional<Timer> askedOf(Stage<?, ?> stage, Timer timer) {
