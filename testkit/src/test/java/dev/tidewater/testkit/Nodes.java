@@ -1,5 +1,9 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.protocol.ControllerLevels;
+import dev.tidewater.engine.controller.storage.Site;
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Job;
@@ -66,6 +70,7 @@ final class Nodes {
         TopicId controlLog = new TopicId(random.nextLong(), 1);
 
         Settings settings = Settings.DEFAULTS;
+        ControllerLevels levels = ControllerLevels.UNPINNED;
         Tasks tasks = loop;
 
         /** While it is set, appends to the journal are neither written nor answered. */
@@ -113,7 +118,7 @@ final class Nodes {
         }
 
         Controller controller(String address) {
-            return Controller.start(portsAt(address), settings, name, job, controllers);
+            return Controller.start(portsAt(address), settings, name, job, controllers, Optional.empty(), Scaling.MANUAL, Site.UNNAMED, levels);
         }
 
         Worker worker(String address) {

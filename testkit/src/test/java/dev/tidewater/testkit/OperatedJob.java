@@ -1,5 +1,8 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.wire.FeatureLevels;
+import dev.tidewater.engine.protocol.ControllerLevels;
+import java.util.Optional;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -28,7 +31,12 @@ final class OperatedJob {
     final Client client;
 
     OperatedJob(Function<Pipeline, Flow<String, String>> results) {
+        this(results, Optional.empty());
+    }
+
+    OperatedJob(Function<Pipeline, Flow<String, String>> results, Optional<Integer> featureLevel) {
         deployment = nodes.new Deployment("test", jobOf(results), "c:1");
+        deployment.levels = new ControllerLevels(FeatureLevels.OF_THIS_BUILD, featureLevel);
         client = deployment.controller("c:1").client();
         deployment.worker("w:1");
         nodes.run(client);

@@ -1,5 +1,7 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.protocol.Remedy;
+import java.util.Optional;
 import static dev.tidewater.testkit.OperatedJob.timed;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -132,6 +134,21 @@ class SkipsInOperatorsTest {
         job.send("in", 2, "100", "20");
 
         assertThat(job.valuesIn("out")).containsExactly("EARLY 1: none to 115");
+    }
+
+    @Test
+    void aSkipWaitsForTheLevelAtWhichItLosesNothingElse() {
+        OperatedJob job = new OperatedJob(
+                pipeline -> pipeline.from(timed("in", 0)).byKey().inTimeOrder().process("ring", new Ringing()), Optional.of(1));
+        job.send("in", 10, "bad", "good");
+        job.send("in", 99, "");
+
+        job.skipWhatBlocks();
+        assertThat(job.blocked()).isNotEmpty();
+        job.client.remedy(new Remedy.RaiseFeatureLevel(Optional.empty()), true, _ -> {});
+        job.nodes.pass(Duration.ofSeconds(10));
+
+        assertThat(job.valuesIn("out")).containsExactly("good@10");
     }
 
     @Test

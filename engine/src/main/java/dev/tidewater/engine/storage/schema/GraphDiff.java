@@ -131,8 +131,8 @@ public final class GraphDiff {
                         && !before.declares(stage.name(), timers.list().name()))
                 .map(_ ->
                         "would gain erasedBy(...), and an erasure would miss the timers that its function has set so far."
-                                + " To keep its state and timers, stop at a savepoint, export that, import the export with the new code, and start a"
-                                + " new job from the import. Or give the function a new name to start it empty");
+                                + " To keep its state and timers, stop at a savepoint and export it. Import that with the new code and a file of its offsets,"
+ + " and start a new job from the import with --allow-repeats; nothing repeats after a stop. Or give the function a new name to start it empty");
     }
 
     private Optional<String> obstacleInKept(String stage) {
