@@ -1,8 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.engine.wire.FeatureLevels;
-import dev.tidewater.engine.protocol.ControllerLevels;
-import java.util.Optional;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -14,12 +11,15 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.wire.FeatureLevels;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;

@@ -1,7 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.engine.protocol.Remedy;
-import java.util.Optional;
 import static dev.tidewater.testkit.OperatedJob.timed;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,10 +11,12 @@ import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.UpdatingWindowedFlow;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -139,7 +139,8 @@ class SkipsInOperatorsTest {
     @Test
     void aSkipWaitsForTheLevelAtWhichItLosesNothingElse() {
         OperatedJob job = new OperatedJob(
-                pipeline -> pipeline.from(timed("in", 0)).byKey().inTimeOrder().process("ring", new Ringing()), Optional.of(1));
+                pipeline -> pipeline.from(timed("in", 0)).byKey().inTimeOrder().process("ring", new Ringing()),
+                Optional.of(1));
         job.send("in", 10, "bad", "good");
         job.send("in", 99, "");
 
