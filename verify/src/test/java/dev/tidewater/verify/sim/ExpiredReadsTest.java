@@ -72,6 +72,7 @@ class ExpiredReadsTest {
                 .reset(read(Optional.of(new Selection(start, CellNames.endOfState(start), limit, formats))));
         List<String> names = new ArrayList<>();
         while (cells.next()) {
+            assertThat(cells.valueLength()).as("an entry, and not a next").isPositive();
             names.add(Codecs.STRING.decode(cells.name(), start.length, cells.nameLength() - start.length));
         }
         return names;
