@@ -17,12 +17,13 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The base of every context that stands before another. It passes on all but state and timers, so a new method of {@link Context} is
  * forwarded here and nowhere else. A job has no need of this class.
  */
-public abstract class ForwardingContext implements Context, SourceMark.Carrier {
+public abstract class ForwardingContext implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
     protected final Context plain;
 
     protected ForwardingContext(Context plain) {
@@ -90,6 +91,16 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier {
     @Override
     public void setSourceMark(Optional<SourceMark> mark) {
         SourceMark.set(plain, mark);
+    }
+
+    @Override
+    public void onGivenUp(byte @Nullable [] value) {
+        SkippedTimer.giveUp(value, plain);
+    }
+
+    @Override
+    public boolean notesEarlyTimers() {
+        return StoredFormats.notesEarlyTimers(plain);
     }
 
     @Override

@@ -20,6 +20,8 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.Compatibility;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +66,7 @@ public final class Assignments {
             case ControlEvent.Admitted admitted -> {
                 roster.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
                 changed(admitted.admission().term());
+                tellOfAbandonedWindows(admitted.code().schema());
             }
             case ControlEvent.Planned planned -> {
                 planned.released().forEach(this::changed);
@@ -166,6 +169,27 @@ public final class Assignments {
                 .anyMatch(part -> !part.apply(before).equals(part.apply(after)));
     }
 
+    /** Only the first worker with a schema is news. */
+    private void tellOfAbandonedWindows(JobSchema newcomer) {
+        if (state.oneOfEachSchema().noneMatch(member -> member.code().schema().equals(newcomer))
+                && state.oneOfEachSchema()
+                        .anyMatch(member -> !Compatibility.abandonedWindows(
+                                        member.code().schema(), newcomer)
+                                .isEmpty())) {
+            changedForAll();
+        }
+    }
+
+    private List<String> abandonedWindowsOf(Member member) {
+        return state.oneOfEachSchema()
+                .flatMap(
+                        other -> Compatibility.abandonedWindows(
+                                member.code().schema(), other.code().schema())
+                                .stream())
+                .distinct()
+                .toList();
+    }
+
     private void changedForAll() {
         state.members().stream().map(Member::term).filter(roster::isAlive).forEach(this::changed);
     }
@@ -204,7 +228,8 @@ public final class Assignments {
                         OutputInheritance.listFor(state, term),
                         Optional.of(state.outputs().scopes().of(term, state.layout()))
                                 .filter(scope -> !scope.isAll()),
-                        OutputInheritance.heirsOf(state, term));
+                        OutputInheritance.heirsOf(state, term),
+                        abandonedWindowsOf(member));
                 HeartbeatTracker.Presence presence = roster.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {

@@ -27,15 +27,19 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StateAt;
 import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.port.Coroutine;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.ServiceReply;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Settings;
@@ -73,7 +77,7 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context, SourceMark.Carrier {
+public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements StateAccess.Misses {
@@ -127,6 +131,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
     private @Nullable RuntimeException refusal;
 
     private @Nullable VersionLoads versionLoads;
+    private FeatureGate features = new FeatureGate(0);
     private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
     private Optional<SourceMark> sourceMark = Optional.empty();
 
@@ -139,6 +144,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
     private long leastNowMillis;
     private long timestampMillis;
     private boolean keyIsHot;
+    private boolean hasGivenUp;
+    private byte @Nullable [] givenUpValue;
 
     public JobCall(
             Job job,
@@ -174,6 +181,15 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
     /** Says which range its next calls are for. */
     public void serve(UndeclaredStates.OfRange ofRange) {
         undeclared = ofRange;
+    }
+
+    public void gateBy(FeatureGate ofTerm) {
+        features = ofTerm;
+    }
+
+    @Override
+    public boolean notesEarlyTimers() {
+        return features.has(Feature.NOTED_EARLY_TIMERS);
     }
 
     void placeBy(SourcePlace.Finder ofRange) {
@@ -358,6 +374,22 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
         return joinCall.released();
     }
 
+    @Override
+    public void onGivenUp(byte @Nullable [] value) {
+        hasGivenUp = true;
+        givenUpValue = value;
+    }
+
+    /** Whether the call of a {@link SkippedTimer} has given up what the skip stands for. */
+    public boolean hasGivenUp() {
+        return hasGivenUp;
+    }
+
+    /** Null unless that was a record. */
+    public byte @Nullable [] givenUpValue() {
+        return givenUpValue;
+    }
+
     public List<Emitted> emitted() {
         return emissions.records();
     }
@@ -530,6 +562,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
         replies.rewind();
         refusal = null;
         sourceMark = Optional.empty();
+        hasGivenUp = false;
+        givenUpValue = null;
         joinCall.begin();
     }
 
@@ -642,7 +676,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
         // Before there is a watermark no time is late, and the one just after it would fit no window and no lifetime.
         boolean ownTime =
                 due.domain() == Timer.Domain.EVENT_TIME || !hasEventTime || watermark.millis() == WatermarkRule.NONE;
-        timestampMillis = ownTime ? due.atMillis() : watermark.millis() + 1;
+        timestampMillis = ownTime ? SkippedTimer.originalOf(due).atMillis() : watermark.millis() + 1;
         function.onTimer(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), due, this);
     }
 
