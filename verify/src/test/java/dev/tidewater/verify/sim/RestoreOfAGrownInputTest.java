@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** A job starts from a savepoint of one that had followed its input from one partition to two. */
 class RestoreOfAGrownInputTest extends StagedSavepoints {
