@@ -92,7 +92,8 @@ final class OutputResumer {
     /** A doubt that needs only a floor leaves nothing to choose, and {@link HarmlessDoubts} is about to end it. */
     private List<Blocked> find(Remedy.ResumeOutput remedy) {
         return findAll().stream()
-                .filter(each -> remedy.covers(each.doubt().partition()) && !each.doubt().needsOnlyAFloor())
+                .filter(each ->
+                        remedy.covers(each.doubt().partition()) && !each.doubt().needsOnlyAFloor())
                 .toList();
     }
 
