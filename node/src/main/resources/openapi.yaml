@@ -295,6 +295,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/order-join:
+    post:
+      operationId: orderJoin
+      summary: Says which row a join gives an event where timestamps and the order of arrival disagree.
+      description: Give `stamps` or `arrival` for `by`. It holds from then on, and may be given before the join asks.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/OrderJoin"}
+            example: {stage: priced, by: stamps, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/reject-schema:
     post:
       operationId: rejectSchema

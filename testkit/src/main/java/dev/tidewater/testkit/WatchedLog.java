@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Loop;
@@ -58,6 +59,12 @@ final class WatchedLog extends MemoryLog {
             }
         }
         super.append(partition, record, then);
+    }
+
+    /** A test's timestamps count as the broker's, so that no join asks what to go by. */
+    @Override
+    public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        super.read(partition, offset, maxBytes, result -> then.accept(result.map(records -> records.stampedByBroker(true))));
     }
 
     @Override

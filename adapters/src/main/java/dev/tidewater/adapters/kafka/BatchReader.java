@@ -130,6 +130,10 @@ final class BatchReader implements AutoCloseable {
         return timestamp;
     }
 
+    boolean isStampedByBroker() {
+        return stampedByBroker;
+    }
+
     /** Of the record. On arrival that is its key, value and headers, with their lengths. */
     int bytesLeft() {
         return (int) (recordEnd - windowStart - position);

@@ -26,6 +26,7 @@ final class Columns {
 
     private int count;
     private int size;
+    private boolean hasSendersStamps;
 
     Columns(int maxBytes, int expectedBytes, long expectedRecords) {
         this.firstRecords = Math.clamp(
@@ -71,6 +72,7 @@ final class Columns {
         }
         offsets[count] = record.offset();
         timestamps[count] = record.timestamp();
+        hasSendersStamps |= !record.isStampedByBroker();
         if (cut) {
             oversized.add(new Records.Oversized(count, keyBytes, valueBytes));
         }
@@ -83,7 +85,7 @@ final class Columns {
         if (count < offsets.length) {
             resize(count);
         }
-        return new Records(
+        Records records = new Records(
                 count,
                 data.length - size > size / 16 ? Arrays.copyOf(data, size) : data,
                 offsets,
@@ -100,6 +102,7 @@ final class Columns {
                 List.of(),
                 Records.Seal.NONE,
                 headerLengths.length > count ? Arrays.copyOf(headerLengths, count) : headerLengths);
+        return records.stampedByBroker(count > 0 && !hasSendersStamps);
     }
 
     private static boolean isOversized(BatchReader record) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param flaws in order, among the offsets that the read has passed
  * @param headerLengths of each record's headers, which follow its value just as Kafka holds them. It may be empty if none has any
  * @param servingEpoch that of the leader which answered, so equal for two reads only if they are of one replica; or {@link #NO_EPOCH}
+ * @param areStampedByBroker whether every timestamp is a {@code LogAppendTime}
  */
 public record Records(
         int count,
@@ -36,7 +37,8 @@ public record Records(
         List<Flaw> flaws,
         Seal seal,
         int[] headerLengths,
-        int servingEpoch) {
+        int servingEpoch,
+boolean areStampedByBroker) {
     public static final int NO_EPOCH = -1;
 
     /** The memory that a record takes in a reader's queue, apart from its key, value and headers. */
@@ -113,7 +115,7 @@ public record Records(
                 flaws,
                 seal,
                 headerLengths,
-                NO_EPOCH);
+                NO_EPOCH, false);
     }
 
     /** With no flaws and no headers. */
@@ -236,6 +238,14 @@ public record Records(
     }
 
     public Records servedIn(int epoch) {
+        return from(epoch, areStampedByBroker);
+    }
+
+    public Records stampedByBroker(boolean all) {
+        return all == areStampedByBroker ? this : from(servingEpoch, all);
+    }
+
+    private Records from(int epoch, boolean hasBrokersStamps) {
         return new Records(
                 count,
                 data,
@@ -253,7 +263,7 @@ public record Records(
                 flaws,
                 seal,
                 headerLengths,
-                epoch);
+                epoch, hasBrokersStamps);
     }
 
     /** As if compaction had removed the records at some offsets. */
@@ -285,7 +295,7 @@ public record Records(
                 flaws,
                 seal,
                 IntStream.of(kept).map(this::headerLength).toArray(),
-                servingEpoch);
+                servingEpoch, areStampedByBroker);
     }
 
     private static long[] pick(long[] column, int[] indexes) {
@@ -325,6 +335,6 @@ public record Records(
                 others,
                 otherSeal,
                 headerLengths,
-                servingEpoch);
+                servingEpoch, areStampedByBroker);
     }
 }

@@ -13,6 +13,12 @@ public enum Feature {
     /** Records between stages carry how far their senders have read, so that a join takes its inputs in the order of time. */
     ALIGNED_JOINS(1),
 
+    /**
+     * Those records say who stamped them, a join's earlier rows say when their changes arrived, and the control log holds what each
+     * join is to go by. An older build would misread the first two.
+     */
+    JOIN_ORDERS(2),
+
     /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
     SOURCE_MARKS(2),
 

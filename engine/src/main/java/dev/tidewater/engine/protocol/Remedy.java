@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.storage.schema.SchemaSelector;
 import dev.tidewater.engine.wire.Case;
@@ -110,6 +111,15 @@ public sealed interface Remedy {
             @Field(820) Optional<Integer> countUsedByAll) implements Remedy {
         public FollowInput(String stage, List<Integer> counts) {
             this(stage, counts, Optional.empty());
+        }
+    }
+
+    /** Says which row a stage's join gives an event from now on, where timestamps and arrival disagree. */
+    @Case(170)
+    record OrderJoin(@Field(1) String stage, @Field(2) JoinOrder order) implements Remedy {
+        /** As an operator types it. */
+        public String command() {
+            return "tidewater order-join --stage " + CallSite.quoted(stage) + " --by " + order.word();
         }
     }
 

@@ -115,6 +115,7 @@ public final class JobClock implements TimeOfDay {
     }
 
     /** The most that an idle watermark may take for the time. */
+    @Override
     public long lowestMillis() {
         long own = loop.wallMillis();
         return awaitsPoll() && !haveAgreed ? 0 : Math.min(Math.min(own, brokersMillis.getAsLong()), secondOpinion(own));

@@ -1,21 +1,23 @@
 package dev.tidewater.engine.time;
 
+import java.time.Duration;
 import dev.tidewater.api.EventTime;
 import java.nio.ByteBuffer;
 
 /**
  * When the Kafka record that a call stems from was sent. It travels with all that the record causes on the way to a join.
  *
- * @param stampMillis the record's timestamp, which is negative if it has none. It is only ever compared with other records'
+ * @param stampMillis the record's timestamp, which is negative if it has none
  * @param sentAfterMillis a time of the {@link ProgressClock} at which Kafka had not acknowledged the record yet
  * @param readMillis a time of that clock at which the job had read it
  * @param isLoaded whether it is a change that was made while a new job loaded its table. A backfill sees it, whatever its timestamp
+ * @param stamper whose the timestamp is
  */
-public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis, boolean isLoaded) {
+public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis, boolean isLoaded, Stamper stamper) {
     private static final long NO_STAMP = -1;
 
     /** A join takes such a record as it arrives. */
-    public static final SourceTime UNKNOWN = new SourceTime(NO_STAMP, WatermarkRule.NONE, WatermarkRule.NONE);
+    public static final SourceTime UNKNOWN = new SourceTime(NO_STAMP, WatermarkRule.NONE, WatermarkRule.NONE, Stamper.OTHER);
 
     public static final int BYTES = 3 * Long.BYTES;
 
@@ -26,23 +28,33 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
     private static final long READ_JITTER_MILLIS = 100;
 
     /** A sound sender may keep a record this long after it has stamped it: for its {@code linger.ms}, or for want of a core. */
-    private static final long SENDING_MILLIS = 400;
+    public static final long SENDING_MILLIS = 400;
 
-    public SourceTime(long stampMillis, long sentAfterMillis, long readMillis) {
-        this(Math.max(stampMillis, NO_STAMP), sentAfterMillis, readMillis, false);
+    /** A Kafka producer gives a record up after two minutes, unless it has another {@code delivery.timeout.ms}. */
+    public static final Duration LONGEST_DELIVERY = Duration.ofMinutes(3);
+
+    /** No {@link ProgressClock} comes near this bit. */
+    private static final int STAMPER_SHIFT = 61;
+
+    public SourceTime(long stampMillis, long sentAfterMillis, long readMillis, Stamper stamper) {
+        this(Math.max(stampMillis, NO_STAMP), sentAfterMillis, readMillis, false, stamper);
     }
 
-    /** A loaded change's stamp is stored with its bits inverted. */
+    /** A loaded change's stamp is stored with its bits inverted. The stamper is in the top bits of the time of reading, if there is one. */
     public static SourceTime readFrom(ByteBuffer in) {
         long stored = in.getLong();
         boolean isLoaded = stored < NO_STAMP;
-        return new SourceTime(isLoaded ? ~stored : stored, in.getLong(), in.getLong(), isLoaded);
+        long sentAfterMillis = in.getLong();
+        long read = in.getLong();
+        Stamper stamper = Stamper.ofBits(read >> STAMPER_SHIFT);
+        long readMillis = read - (stamper.bits() << STAMPER_SHIFT);
+        return new SourceTime(isLoaded ? ~stored : stored, sentAfterMillis, readMillis, isLoaded, stamper);
     }
 
     public ByteBuffer writeTo(ByteBuffer out) {
         return out.putLong(isLoaded ? ~stampMillis : stampMillis)
                 .putLong(sentAfterMillis)
-                .putLong(readMillis);
+                .putLong(readMillis < 0 ? readMillis : readMillis | (stamper.bits() << STAMPER_SHIFT));
     }
 
     public boolean hasStamp() {
@@ -54,7 +66,7 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
     }
 
     public SourceTime readAt(long millis) {
-        return new SourceTime(stampMillis, sentAfterMillis, millis, isLoaded);
+        return new SourceTime(stampMillis, sentAfterMillis, millis, isLoaded, stamper);
     }
 
     /**
@@ -66,7 +78,7 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
         boolean isAhead = readMillis >= EventTime.FIRST_REAL_MILLIS
                 && stampMillis > readMillis + EventTime.USUALLY_AHEAD_AT_MOST.toMillis();
         boolean isRecent = stampMillis > loadStartMillis && !isAhead;
-        return new SourceTime(isRecent ? stampMillis : NO_STAMP, sentAfterMillis, readMillis, isRecent);
+        return new SourceTime(isRecent ? stampMillis : NO_STAMP, sentAfterMillis, readMillis, isRecent, stamper);
     }
 
     /**

@@ -12,6 +12,11 @@ public interface TimeOfDay {
         return nowMillis();
     }
 
+    /** No one wrong clock can make this too late. */
+    default long lowestMillis() {
+        return nowMillis();
+    }
+
     /** How far the latest time was beyond the earliest at the last reading of either. */
     default long doubtMillis() {
         return 0;

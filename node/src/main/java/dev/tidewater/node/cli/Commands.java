@@ -52,6 +52,7 @@ public final class Commands {
             "skip-record",
             "retry-record",
             "reject-schema",
+            "order-join",
             "worker-gone",
             "accept-loss",
             "accept-store",
@@ -149,6 +150,7 @@ public final class Commands {
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
             case "reject-schema" -> new RejectSchemaCommand();
+            case "order-join" -> new OrderJoinCommand();
             case "worker-gone" -> new WorkerGoneCommand();
             case "accept-loss" -> new AcceptLossCommand();
             case "raise-feature-level" -> new RaiseFeatureLevelCommand();

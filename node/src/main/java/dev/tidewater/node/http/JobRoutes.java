@@ -1,5 +1,6 @@
 package dev.tidewater.node.http;
 
+import dev.tidewater.node.document.OrderJoin;
 import static dev.tidewater.node.http.Response.unlessFailed;
 import static dev.tidewater.node.http.Route.Access.OPEN;
 import static dev.tidewater.node.http.Route.Access.OPERATE;
@@ -61,6 +62,7 @@ final class JobRoutes {
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
                 Route.post(RejectSchema.PATH, OPERATE, request -> remedy(request.bodyAs(RejectSchema.class))),
+                Route.post(OrderJoin.PATH, OPERATE, request -> remedy(request.bodyAs(OrderJoin.class))),
                 Route.post(AcceptLoss.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptLoss.class))),
                 Route.post(RaiseFeatureLevel.PATH, OPERATE, request -> remedy(request.bodyAs(RaiseFeatureLevel.class))),
                 Route.post(WorkerGone.PATH, OPERATE, request -> remedy(request.bodyAs(WorkerGone.class))),

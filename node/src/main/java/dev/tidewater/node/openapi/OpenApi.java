@@ -1,5 +1,6 @@
 package dev.tidewater.node.openapi;
 
+import dev.tidewater.node.document.OrderJoin;
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.node.console.Scene;
 import dev.tidewater.node.document.AcceptLoss;
@@ -46,6 +47,7 @@ public final class OpenApi {
             Preview.class,
             RaiseFeatureLevel.class,
             RejectSchema.class,
+            OrderJoin.class,
             RemedyResult.class,
             Repartition.class,
             ReplaceJournal.class,

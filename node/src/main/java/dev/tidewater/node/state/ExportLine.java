@@ -42,6 +42,10 @@ record ExportLine(Map<?, ?> fields) {
         throw new IllegalArgumentException("it needs true or false for \"" + name + "\"");
     }
 
+    Optional<String> optionalText(String name) {
+        return fields.containsKey(name) ? Optional.of(text(name)) : Optional.empty();
+    }
+
     OptionalLong optionalNumber(String name) {
         return fields.containsKey(name) ? OptionalLong.of(number(name)) : OptionalLong.empty();
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
 import dev.tidewater.engine.storage.checkpoint.TombstoneRetention;
@@ -12,6 +13,7 @@ final class ExportedPast {
     private static final String LOAD_START = "load_start";
     private static final String KEPT = "tombstones_kept_ms";
     private static final String EXPIRED_BEFORE = "tombstones_expired_before";
+    private static final String JOIN_ORDER = "join_order";
 
     private ExportedPast() {}
 
@@ -21,6 +23,9 @@ final class ExportedPast {
         }
         if (past.loadStartMillis().isPresent()) {
             out.writeNumberField(LOAD_START, past.loadStartMillis().get());
+        }
+        if (past.joinOrder().isPresent()) {
+            out.writeStringField(JOIN_ORDER, past.joinOrder().get().word());
         }
         if (past.retention().isPresent()) {
             out.writeNumberField(KEPT, past.retention().get().keptMillis());
@@ -33,7 +38,8 @@ final class ExportedPast {
                 line.optionalFlag(BEGUN),
                 numberIn(line, LOAD_START),
                 numberIn(line, KEPT).map(kept -> new TombstoneRetention(kept, line.number(EXPIRED_BEFORE))),
-                Optional.empty());
+                Optional.empty(),
+line.optionalText(JOIN_ORDER).map(JoinOrder::named));
     }
 
     private static Optional<Long> numberIn(ExportLine line, String name) {

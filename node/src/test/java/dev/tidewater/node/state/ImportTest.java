@@ -263,7 +263,7 @@ class ImportTest {
     @ValueSource(
             strings = {
                 "'ahead':[],'undeclared':[{'state':'n','layout':'#1','build':'b'}]",
-                "'begun':true,'load_start':1,'tombstones_kept_ms':2,'tombstones_expired_before':3,'unread_since':4,'ahead':[]"
+                "'begun':true,'load_start':1,'join_order':'stamps','tombstones_kept_ms':2,'tombstones_expired_before':3,'unread_since':4,'ahead':[]"
             })
     void theNotesOnUndeclaredStateAndThePastOfAnInputComeBack(String fields) throws IOException {
         String notes = fields.replace('\'', '"');

@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.check.FenceChecker;
@@ -113,6 +115,21 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         });
     }
 
+    /** The senders are sound, so every order must give the same bills, and a join that has none must never ask for one. */
+    private Optional<JoinOrder> orderInAdvance() {
+        return switch (Math.floorMod(seed, 3)) {
+            case 0 -> Optional.of(JoinOrder.STAMPS);
+            case 1 -> Optional.of(JoinOrder.ARRIVAL);
+            default -> Optional.empty();
+        };
+    }
+
+    private void orderJoins(Operator operator, JoinOrder order) {
+        cluster.job().stages().stream()
+                .filter(stage -> stage.tableLookup() != null)
+                .forEach(stage -> operator.client().remedy(new Remedy.OrderJoin(stage.name(), order), true, _ -> {}));
+    }
+
     private void blackOut() {
         cluster.machines().forEach(Machine::losePower);
         timeline().runFor(world.dice().uniform(0, 5 * Timeline.SECONDS));
@@ -137,6 +154,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         senders.backfill();
         patience.await("the backfill's bills", () -> {
             operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+            orderInAdvance().ifPresent(order -> orderJoins(operator, order));
             timeline().runFor(Timeline.SECONDS);
             return isStopped.getAsBoolean() ? Optional.empty() : checker.missing();
         });

@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,20 +26,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a running join waits for, and what it does not. A row is a number, and a result is the row that its event saw, or 0. */
-class JoinWaitsTest extends StagedCounts {
-    static final String ROWS = "rows";
-
+/** What a running join waits for, and what it does not. */
+class JoinWaitsTest extends StagedJoin {
     JoinWaitsTest() {
         super(joining());
-    }
-
-    /** A job's first event ends the load of its table. */
-    @BeforeEach
-    void start() {
-        startOneWorker();
-        produce(INPUT, 0, 0);
-        pass(2);
     }
 
     @Test
@@ -122,6 +114,7 @@ class JoinWaitsTest extends StagedCounts {
 
     @Test
     void aJoinThatKeepsUpShowsARowToTheNextEventHoweverOldItsTimestamp() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
         for (int row = 1; row <= 60; row++) {
             world.timeline().runFor(row * row * MILLIS);
             produce(ROWS, row, 0);
@@ -149,10 +142,6 @@ class JoinWaitsTest extends StagedCounts {
         assertThat(laterResults()).isEqualTo(upTo(60));
     }
 
-    private List<Long> laterResults() {
-        return counts().stream().skip(1).toList();
-    }
-
     private Runnable holdAnEventBetweenTwoRows() {
         Runnable mend = cluster.kafka().takeOffline(ROWS);
         produce(ROWS, 1, 0);
@@ -162,11 +151,6 @@ class JoinWaitsTest extends StagedCounts {
         pass(15);
         assertThat(counts()).containsExactly(0L);
         return mend;
-    }
-
-    private void produce(String topic, int value, long ageMillis) {
-        Entry record = new Entry(Codecs.STRING.encode("key"), Codecs.STRING.encode("" + value), List.of());
-        only(topic).produce(List.of(record), world.timeline().wallMillis() - ageMillis, 0);
     }
 
     static Job joining() {

@@ -176,7 +176,7 @@ class ParkedCallTest {
                 job.stages().getFirst(),
                 layout,
                 () -> 0,
-                new Joins(job, layout, new ProgressClock(() -> 0, () -> 0)),
+                new Joins(job, layout, new ProgressClock(() -> 0, () -> 0), () -> 0),
                 BroadcastCopies.NONE,
                 _ -> 1 << 20,
                 new StateAccess.Shared(),

@@ -31,6 +31,7 @@ public final class Remedies {
     private final OutputResumer resumer;
     private final HarmlessDoubts harmlessDoubts;
     private final PartitionAdopter adopter;
+    private final JoinOrderer joinOrderer;
     private final GoneWorkers goneWorkers;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
@@ -71,6 +72,7 @@ public final class Remedies {
         this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
         this.harmlessDoubts = new HarmlessDoubts(context, roster, resumer);
         this.goneWorkers = new GoneWorkers(context, roster);
+        this.joinOrderer = new JoinOrderer(context);
         this.adopter = new PartitionAdopter(context, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
@@ -122,6 +124,7 @@ public final class Remedies {
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
+            case Remedy.OrderJoin order -> then.accept(joinOrderer.assess(order));
             case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
             case Remedy.RaiseFeatureLevel raise -> then.accept(levels.assess(raise));
             case Remedy.RejectSchema reject -> then.accept(schemas.assess(reject));
@@ -141,7 +144,7 @@ public final class Remedies {
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.isSuperseded(applied) || journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
-            case Remedy.AdoptPartitions _ -> true;
+            case Remedy.AdoptPartitions _, Remedy.OrderJoin _ -> true;
             case Remedy.RaiseFeatureLevel _ -> true;
             case Remedy.RejectSchema _, Remedy.LiftVerdicts _ -> true;
             case Remedy.ResetInput _, Remedy.FollowInput _ -> true;

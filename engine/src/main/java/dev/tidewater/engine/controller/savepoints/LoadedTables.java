@@ -60,7 +60,7 @@ final class LoadedTables {
 
     private InputState restore(int stage) {
         InputPast saved = savedPastOf(stage);
-        InputPast past = stateOf(stage).past();
+        InputPast past = stateOf(stage).past().withJoinOrder(saved.joinOrder());
         if (starts.modes().get(stage) == StageStart.Mode.RESUME) {
             past = past.withRetention(saved.retention()).withAcceptedGaps(saved.acceptedGaps());
         }

@@ -6,5 +6,6 @@ public enum TimeProblem implements ProblemCode {
     FUTURE_RECORD,
     FUTURE_TIMESTAMPS_ALLOWED,
     IDLENESS_UNCONFIRMED,
+    JOIN_ORDER,
     JOIN_WAITING,
 }

@@ -5,21 +5,23 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What is recorded about one side of a join, or a table, because Kafka cannot tell it later. It is kept in the control log, in
+ * What is recorded about a join, one of its sides, or a table, because Kafka cannot tell it later. It is kept in the control log, in
  * savepoints and in exports. A part that is empty was never recorded, as by commit d85756c7, or below feature level 2.
  *
  * @param hasBegun for a stream that starts after tables, whether their first load has ended
  * @param loadStartMillis for a stage that such a stream waits for, when that load began. Earlier events are a backfill
  * @param retention for a stage that takes tombstones
  * @param acceptedGaps for such a stage, those that an operator has said to pass
+ * @param joinOrder for the stage of a join, what an operator has told it to go by
  */
 public record InputPast(
         @Field(1) Optional<Boolean> hasBegun,
         @Field(2) Optional<Long> loadStartMillis,
         @Field(3) Optional<TombstoneRetention> retention,
-        @Field(4) Optional<AcceptedGaps> acceptedGaps) {
+        @Field(4) Optional<AcceptedGaps> acceptedGaps,
+@Field(170) Optional<JoinOrder> joinOrder) {
     public static final InputPast UNKNOWN =
-            new InputPast(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+            new InputPast(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
 
     /**
      * All gaps before the ends that a topic had at one time.
@@ -35,19 +37,23 @@ public record InputPast(
     }
 
     public InputPast withBegun(boolean begun) {
-        return new InputPast(Optional.of(begun), loadStartMillis, retention, acceptedGaps);
+        return new InputPast(Optional.of(begun), loadStartMillis, retention, acceptedGaps, joinOrder);
     }
 
     public InputPast withLoadStart(long millis) {
-        return new InputPast(hasBegun, Optional.of(millis), retention, acceptedGaps);
+        return new InputPast(hasBegun, Optional.of(millis), retention, acceptedGaps, joinOrder);
     }
 
     public InputPast withRetention(Optional<TombstoneRetention> seen) {
-        return new InputPast(hasBegun, loadStartMillis, seen, acceptedGaps);
+        return new InputPast(hasBegun, loadStartMillis, seen, acceptedGaps, joinOrder);
     }
 
     public InputPast withAcceptedGaps(Optional<AcceptedGaps> gaps) {
-        return new InputPast(hasBegun, loadStartMillis, retention, gaps);
+        return new InputPast(hasBegun, loadStartMillis, retention, gaps, joinOrder);
+    }
+
+    public InputPast withJoinOrder(Optional<JoinOrder> order) {
+        return new InputPast(hasBegun, loadStartMillis, retention, acceptedGaps, order);
     }
 
     /** The retention of tombstones, given the value that the topic has now. */

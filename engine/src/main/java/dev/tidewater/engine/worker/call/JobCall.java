@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -705,7 +706,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier {
     }
 
     private Outcome outcomeOf(Throwable thrown) {
-        if (thrown instanceof UnknownSchemaException) {
+        if (thrown instanceof UnknownSchemaException || thrown instanceof JoinOrderException) {
             return new Outcome.Failed(thrown);
         }
         if (thrown instanceof BadRecordException) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
@@ -78,12 +79,13 @@ final class JoinCall<K, V> {
     }
 
     private SourceTime sourceOf(Timer timer) {
-        return released != null ? released.source() : joins.newSource(timer.atMillis(), range);
+        return released != null ? released.source() : joins.newSource(timer.atMillis(), Stamper.OTHER, range);
     }
 
     private SourceTime sourceOf(Records records, int index) {
+        Stamper stamper = records.areStampedByBroker() ? Stamper.BROKER : Stamper.SENDER;
         return range instanceof ConfirmedEnds
-                ? joins.newSource(records.timestamps()[index], range)
+                ? joins.newSource(records.timestamps()[index], stamper, range)
                 : Envelope.sourceOf(records, index);
     }
 

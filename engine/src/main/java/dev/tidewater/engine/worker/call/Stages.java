@@ -80,7 +80,7 @@ public final class Stages {
             throw new IllegalStateException("this worker's job has the stages " + names
                     + ", which are not those of the running job. Run the same job on every node");
         }
-        this.joins = new Joins(job, layout, new ProgressClock(loop::wallMillis, loop::nanos));
+        this.joins = new Joins(job, layout, new ProgressClock(loop::wallMillis, loop::nanos), clock);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();

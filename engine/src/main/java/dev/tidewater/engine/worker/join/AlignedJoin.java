@@ -1,5 +1,9 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.api.Timer;
+import java.util.Map;
+import java.util.function.Predicate;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.SourceMark;
@@ -25,6 +29,8 @@ public final class AlignedJoin<K, V> {
     /** The stream's marks have usually passed a change by then. */
     private static final long FIRST_SWEEP_MILLIS = 100;
 
+    private static final long REST_MILLIS = SourceTime.LONGEST_DELIVERY.toMillis() + FIRST_SWEEP_MILLIS;
+
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
     private final Context context;
@@ -47,7 +53,7 @@ public final class AlignedJoin<K, V> {
                 ? SourceTime.UNKNOWN
                 : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
         if (isChange) {
-            keepReplacedRow(input, lookup, source, summary);
+            keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
@@ -78,9 +84,8 @@ public final class AlignedJoin<K, V> {
 
     private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
             throws Exception {
-        boolean isBackfill = input != null && input.isBackfill(source);
-        Optional<byte[]> earlier = source.hasStamp() && source.stampMillis() < summary.newestStampMillis()
-                ? RowHistory.of(context).seenBy(source, isBackfill, streamMillis, summary.newestStampMillis())
+        Optional<byte[]> earlier = input != null && source.hasStamp() && summary.keepsRows()
+                ? new RowChoice(input.rule(), RowHistory.of(context), summary, source, streamMillis).choose(stage.name(), this::presentRow)
                 : Optional.empty();
         if (input == null || earlier.isEmpty()) {
             stage.function().process(key, event, context);
@@ -124,46 +129,81 @@ public final class AlignedJoin<K, V> {
         return Optional.ofNullable(event);
     }
 
-    private void keepReplacedRow(JoinInput input, TableLookup<K, V> lookup, SourceTime change, Summary summary) {
+    private void keepReplacedRow(JoinInput input, SourceTime change, Summary summary) {
         RowHistory history = RowHistory.of(context);
-        boolean isSeenByAll =
-                !change.hasStamp() || (!summary.holdsEvents() && change.readMillis() < input.streamMillis());
+        long keptUntilMillis = input.rule().keptUntilMillis(change.readMillis(), change.stamper());
+        boolean isSeenByAll = !change.hasStamp() || (!summary.holdsEvents() && keptUntilMillis < input.streamMillis());
         if (isSeenByAll) {
             if (summary.keepsRows()) {
                 history.rows().clear();
             }
             return;
         }
-        if (change.stampMillis() > summary.newestStampMillis() || !history.supersedeFrom(change.stampMillis())) {
-            history.append(change, stage.valueCodec().encode(lookup.currentRow(context)));
+        input.rule().onChange(change);
+        if (change.stampMillis() > summary.newestStampMillis()
+                || !history.supersedeFrom(change.stampMillis(), summary.newestStampMillis(), isPast(input, summary))) {
+            history.append(change, presentRow());
         }
-        if (!summary.keepsRows()) {
-            sweepAfter(change.readMillis(), FIRST_SWEEP_MILLIS);
+        if (summary.isResting()) {
+            context.timers().cancel(sweepAfter(summary.restsFromMillis(), REST_MILLIS));
         }
-        store(summary.withNewestStamp(change.stampMillis()));
+        if (summary.isResting() || !summary.keepsRows()) {
+            context.timers().set(sweepAfter(change.readMillis(), FIRST_SWEEP_MILLIS));
+        }
+        store(summary.afterChange(change.stampMillis()));
+    }
+
+    /** Tells the changes that all of the key's events to come will see, unless the join asks about them. */
+    private Predicate<Map.Entry<Long, EarlierRow>> isPast(JoinInput input, Summary summary) {
+        long sentAfterMillis = nextEventAfterMillis(input, summary);
+        return input.rule().goesBy(JoinOrder.STAMPS)
+                ? change -> input.rule().keptUntilMillis(change.getValue()) < sentAfterMillis
+                : change -> summary.hasPassed(change, sentAfterMillis);
+    }
+
+    /** Every event of the key that is still to be joined was sent after this time. */
+    private long nextEventAfterMillis(JoinInput input, Summary summary) {
+        HeldEvent next = summary.holdsEvents() ? context.state(JoinState.EVENTS).get(summary.firstEvent()) : null;
+        return next == null ? input.streamMillis() : next.streamMillis();
     }
 
     private void sweep(@Nullable JoinInput input, JoinTimer timer) {
         Summary summary = summary();
-        long sentAfterMillis = input == null ? Long.MAX_VALUE : input.streamMillis();
-        HeldEvent next = summary.holdsEvents() ? context.state(JoinState.EVENTS).get(summary.firstEvent()) : null;
-        if (input != null && next != null) {
-            sentAfterMillis = next.streamMillis();
-        }
-        Optional<EarlierRow> left = RowHistory.of(context).sweep(sentAfterMillis);
+        long sentAfterMillis = input == null ? Long.MAX_VALUE : nextEventAfterMillis(input, summary);
+        Predicate<EarlierRow> isNeeded = row -> input != null && input.rule().keptUntilMillis(row) >= sentAfterMillis;
+        Optional<EarlierRow> left = RowHistory.of(context).sweep(isNeeded);
         if (input == null || left.isEmpty()) {
             store(summary.withoutRows());
-        } else if (left.get().matters(sentAfterMillis)) {
-            // The pauses double while the stream is behind, so that hours of that cost a few calls for each row.
-            long ageMillis = input.nowMillis() - left.get().replacedMillis();
-            sweepAfter(input.nowMillis(), Math.max(FIRST_SWEEP_MILLIS, Math.min(ageMillis, 2 * timer.number())));
+        } else if (isNeeded.test(left.get())) {
+            awaitStream(input, timer, sentAfterMillis, left.get());
         } else {
             context.timers().set(timer.toTimer());
         }
     }
 
-    private void sweepAfter(long millis, long pauseMillis) {
-        context.timers().set(new JoinTimer(JoinTimer.Kind.SWEEP, millis + pauseMillis, pauseMillis).toTimer());
+    /** Records which changes the stream has passed. The next sweep is for the first of the others, or else for the oldest row. */
+    private void awaitStream(JoinInput input, JoinTimer timer, long sentAfterMillis, EarlierRow oldest) {
+        RowHistory history = RowHistory.of(context);
+        Summary summary = summary();
+        Summary passed = summary.afterPassing(history.pass(summary.passedStampMillis(), sentAfterMillis));
+        Optional<EarlierRow> next = history.firstAfter(passed.passedStampMillis());
+        long ageMillis = input.nowMillis() - next.map(EarlierRow::replacedMillis).orElse(input.rule().keptUntilMillis(oldest));
+        if (next.isEmpty() && ageMillis < 0) {
+            store(summary.restingFrom(oldest.replacedMillis()));
+            context.timers().set(sweepAfter(oldest.replacedMillis(), REST_MILLIS));
+            return;
+        }
+        if (!passed.equals(summary)) {
+            store(passed);
+        }
+        // The pauses double while the stream is behind, so that hours of that cost a few calls for each row.
+        long pauseMillis = Math.max(FIRST_SWEEP_MILLIS, Math.min(ageMillis, 2 * timer.number()));
+        boolean hasMoreToPass = next.filter(row -> !row.matters(sentAfterMillis)).isPresent();
+        context.timers().set(hasMoreToPass ? timer.toTimer() : sweepAfter(input.nowMillis(), pauseMillis));
+    }
+
+    private static Timer sweepAfter(long millis, long pauseMillis) {
+        return new JoinTimer(JoinTimer.Kind.SWEEP, millis + pauseMillis, pauseMillis).toTimer();
     }
 
     private V decode(byte[] value) {

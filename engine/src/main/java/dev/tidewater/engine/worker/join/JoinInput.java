@@ -44,7 +44,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     private final CoverageSink coverage;
     private final SenderProgress stream;
     private final SenderProgress table;
-    private final LongSupplier loadStartMillis;
+    private final JoinRule rule;
 
     /** The table's progress counts as soon as the changes before its mark have been applied. */
     private final Staircase appliedTable = new Staircase();
@@ -75,14 +75,14 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
             CoverageSink coverage,
             SenderProgress stream,
             SenderProgress table,
-            LongSupplier loadStartMillis) {
+            JoinRule rule) {
         this.input = input;
         this.lookup = lookup;
         this.clock = clock;
         this.coverage = coverage;
         this.stream = stream;
         this.table = table;
-        this.loadStartMillis = loadStartMillis;
+        this.rule = rule;
         this.lastDueMillis = clock.nowMillis();
     }
 
@@ -198,9 +198,8 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
         return isPast(mayChange ? appliedTable.advanceTo(input.position()) : table.readMillis(), event.readMillis());
     }
 
-    /** Whether an event is from before the table's load, and so may be older than every version of its row that is left. */
-    boolean isBackfill(SourceTime event) {
-        return event.stampMillis() < loadStartMillis.getAsLong();
+    JoinRule rule() {
+        return rule;
     }
 
     /** Every event that is still to arrive was sent after this time. */

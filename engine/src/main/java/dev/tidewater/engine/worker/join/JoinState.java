@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.Map;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
@@ -40,9 +43,13 @@ public final class JoinState {
      *
      * @param lastDueMillis the time of the last held event's timer
      * @param newestStampMillis no earlier row was replaced by a change with a higher timestamp. It is negative unless a sweep is set
+     * @param passedStampMillis every event still to be joined arrived after the changes with stamps up to this. A new owner has no
+     *     marks that would show it
+     * @param restsFromMillis if those are all of the changes, the time from which the sweep's long pause counts. This field and the one
+     *     before are stored only if some change has been passed
      */
-    record Summary(long firstEvent, long nextEvent, long lastDueMillis, long newestStampMillis) {
-        static final Summary EMPTY = new Summary(0, 0, Long.MIN_VALUE, -1);
+    record Summary(long firstEvent, long nextEvent, long lastDueMillis, long newestStampMillis, long passedStampMillis, long restsFromMillis) {
+        static final Summary EMPTY = new Summary(0, 0, Long.MIN_VALUE, -1, -1, WatermarkRule.NONE);
 
         boolean holdsEvents() {
             return firstEvent < nextEvent;
@@ -52,35 +59,66 @@ public final class JoinState {
             return newestStampMillis >= 0;
         }
 
+        /** Whether a change arrived before the events that are still to be joined, which were sent after a time. */
+        boolean hasPassed(Map.Entry<Long, EarlierRow> change, long sentAfterMillis) {
+            return change.getKey() <= passedStampMillis || !change.getValue().matters(sentAfterMillis);
+        }
+
+        boolean isResting() {
+            return restsFromMillis != WatermarkRule.NONE;
+        }
+
         Summary afterHolding(long dueMillis) {
-            return new Summary(firstEvent, nextEvent + 1, dueMillis, newestStampMillis);
+            return withEvents(firstEvent, nextEvent + 1, dueMillis);
         }
 
         Summary afterReleasing(long event) {
             return event + 1 < nextEvent
-                    ? new Summary(event + 1, nextEvent, lastDueMillis, newestStampMillis)
-                    : EMPTY.withNewestStamp(newestStampMillis);
+                    ? withEvents(event + 1, nextEvent, lastDueMillis)
+                    : withEvents(EMPTY.firstEvent, EMPTY.nextEvent, EMPTY.lastDueMillis);
         }
 
-        Summary withNewestStamp(long millis) {
-            return new Summary(firstEvent, nextEvent, lastDueMillis, millis);
+        Summary afterChange(long stampMillis) {
+            return withRows(stampMillis, Math.min(passedStampMillis, stampMillis - 1), WatermarkRule.NONE);
+        }
+
+        Summary afterPassing(long stampMillis) {
+            return withRows(newestStampMillis, stampMillis, WatermarkRule.NONE);
+        }
+
+        Summary restingFrom(long millis) {
+            return withRows(newestStampMillis, newestStampMillis, millis);
         }
 
         Summary withoutRows() {
-            return withNewestStamp(EMPTY.newestStampMillis);
+            return EMPTY.withEvents(firstEvent, nextEvent, lastDueMillis);
+        }
+
+        private Summary withEvents(long first, long next, long dueMillis) {
+            return new Summary(first, next, dueMillis, newestStampMillis, passedStampMillis, restsFromMillis);
+        }
+
+        private Summary withRows(long newest, long passed, long restsFrom) {
+            return new Summary(firstEvent, nextEvent, lastDueMillis, newest, passed, restsFrom);
         }
 
         private byte[] toBytes() {
-            return ByteBuffer.allocate(4 * Long.BYTES)
+            boolean hasPassed = passedStampMillis >= 0;
+            ByteBuffer out = ByteBuffer.allocate((hasPassed ? 6 : 4) * Long.BYTES)
                     .putLong(firstEvent)
                     .putLong(nextEvent)
                     .putLong(lastDueMillis)
-                    .putLong(newestStampMillis)
-                    .array();
+                    .putLong(newestStampMillis);
+            if (hasPassed) {
+                out.putLong(passedStampMillis).putLong(restsFromMillis);
+            }
+            return out.array();
         }
 
         private static Summary read(ByteBuffer in) {
-            return new Summary(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+            return new Summary(in.getLong(), in.getLong(), in.getLong(), in.getLong(),
+                    in.hasRemaining() ? in.getLong() : EMPTY.passedStampMillis,
+                    in.hasRemaining() ? in.getLong() : EMPTY.restsFromMillis);
         }
     }
 
@@ -133,11 +171,18 @@ public final class JoinState {
      * @param replacedMillis when the job read the change that replaced it
      * @param wasPrompt whether the job kept up then
      * @param wasLoaded see {@link SourceTime#isLoaded}
+     * @param stamper that change's. Only if it is known is the next field stored
+     * @param sentAfterMillis a time at which Kafka had not acknowledged that change yet
      * @param value the change that would bring it back, as it would be in the join's topic
      */
-    record EarlierRow(long replacedMillis, boolean wasPrompt, boolean wasLoaded, byte[] value) {
+    record EarlierRow(long replacedMillis, boolean wasPrompt, boolean wasLoaded, Stamper stamper, long sentAfterMillis, byte[] value) {
         private static final int PROMPT = 1;
         private static final int LOADED = 2;
+        private static final int STAMPER_SHIFT = 2;
+
+        static EarlierRow replacedBy(SourceTime change, byte[] value) {
+            return new EarlierRow(change.readMillis(), change.isPrompt(), change.isLoaded(), change.stamper(), change.sentAfterMillis(), value);
+        }
 
         /** Whether an event that was sent after a time may have been sent while this was the row. */
         boolean matters(long sentAfterMillis) {
@@ -145,17 +190,22 @@ public final class JoinState {
         }
 
         private byte[] toBytes() {
-            return ByteBuffer.allocate(Long.BYTES + 1 + value.length)
+            boolean hasArrival = stamper != Stamper.OTHER;
+            ByteBuffer out = ByteBuffer.allocate((hasArrival ? 2 : 1) * Long.BYTES + 1 + value.length)
                     .putLong(replacedMillis)
-                    .put((byte) ((wasPrompt ? PROMPT : 0) | (wasLoaded ? LOADED : 0)))
-                    .put(value)
-                    .array();
+                    .put((byte) ((wasPrompt ? PROMPT : 0) | (wasLoaded ? LOADED : 0) | (stamper.bits() << STAMPER_SHIFT)));
+            if (hasArrival) {
+                out.putLong(sentAfterMillis);
+            }
+            return out.put(value).array();
         }
 
         private static EarlierRow read(ByteBuffer in) {
             long replacedMillis = in.getLong();
             byte flags = in.get();
-            return new EarlierRow(replacedMillis, (flags & PROMPT) != 0, (flags & LOADED) != 0, rest(in));
+            Stamper stamper = Stamper.ofBits(flags >> STAMPER_SHIFT);
+            long sentAfterMillis = stamper == Stamper.OTHER ? WatermarkRule.NONE : in.getLong();
+            return new EarlierRow(replacedMillis, (flags & PROMPT) != 0, (flags & LOADED) != 0, stamper, sentAfterMillis, rest(in));
         }
     }
 

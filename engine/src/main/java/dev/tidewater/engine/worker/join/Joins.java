@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Joins {
     private final Job job;
     private final ProgressClock clock;
+    private final TimeOfDay timeOfDay;
 
     /** The stages that have a join, or send to one directly or through others. */
     private final BitSet involved = new BitSet();
@@ -41,7 +44,8 @@ public final class Joins {
     private @Nullable InputProgress running;
     private boolean wantsProgress = true;
 
-    public Joins(Job job, JobTopology topology, ProgressClock clock) {
+    public Joins(Job job, JobTopology topology, ProgressClock clock, TimeOfDay timeOfDay) {
+        this.timeOfDay = timeOfDay;
         this.job = job;
         this.clock = clock;
         this.topology = topology;
@@ -112,7 +116,7 @@ public final class Joins {
                 coverage,
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
-                () -> loadStartMillis[number]);
+                new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> topology.inputs().get(number).state().past().joinOrder()));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */
@@ -134,14 +138,15 @@ public final class Joins {
     }
 
     /** Of a record that has just been read from one of the job's inputs, or of a timer that fires. */
-    public SourceTime newSource(long stampMillis, @Nullable InputProgress range) {
+    public SourceTime newSource(long stampMillis, Stamper stamper, @Nullable InputProgress range) {
         wantProgress();
         long sentAfterMillis = switch (range) {
             case null -> WatermarkRule.NONE;
             case ConfirmedEnds ends -> ends.reachedMillis();
             case SenderProgress _, JoinInput _ -> range.deliveredMillis();
         };
-        return new SourceTime(stampMillis, sentAfterMillis, clock.nowMillis());
+        Stamper recorded = topology.has(Feature.JOIN_ORDERS) ? stamper : Stamper.OTHER;
+        return new SourceTime(stampMillis, sentAfterMillis, clock.nowMillis(), recorded);
     }
 
     /** The rows that a new job loads are marked, so that a backfill sees them all. */

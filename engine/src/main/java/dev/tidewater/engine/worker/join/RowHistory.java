@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.api.Scan;
+import java.util.List;
+import java.util.function.Predicate;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapState;
 import dev.tidewater.engine.time.SourceTime;
@@ -8,8 +11,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The earlier versions of one key's row, within one call. An event sees the last change, in the order of the table's topic, that is
- * stamped no later than the event or that the event {@linkplain SourceTime#follows follows} all the same.
+ * The earlier versions of one key's row, within one call. Each entry is a change's timestamp and the row that it replaced. A
+ * {@link RowChoice} says which of the changes an event sees.
  */
 record RowHistory(MapState<Long, EarlierRow> rows) {
     private static final int MAX_SWEPT_BYTES = 256 << 10;
@@ -21,42 +24,37 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
 
     /** Notes a change that is stamped later than all before it. */
     void append(SourceTime change, byte[] replacedRow) {
-        rows.put(
-                change.stampMillis(),
-                new EarlierRow(change.readMillis(), change.isPrompt(), change.isLoaded(), replacedRow));
+        rows.put(change.stampMillis(), EarlierRow.replacedBy(change, replacedRow));
     }
 
     /**
      * Notes a change that may not be. Whoever sees the changes with later stamps sees this one on top, so it takes their place.
      *
-     * @return false if there were none
+     * @param isPast which of them every event still to come arrived after. That says nothing about this one, so they are only deleted
+     * @return false if it has taken no change's place
      */
-    boolean supersedeFrom(long stampMillis) {
-        Optional<Map.Entry<Long, EarlierRow>> oldest =
-                rows.scan(stampMillis, null).first();
-        if (oldest.isPresent()) {
-            rows.removeRange(stampMillis, null);
-            rows.put(stampMillis, oldest.get().getValue());
-        }
+    boolean supersedeFrom(long stampMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isPast) {
+        Optional<EarlierRow> oldest = firstUnseen(stampMillis - 1, newestStampMillis, isPast);
+        rows.removeRange(stampMillis, null);
+        oldest.ifPresent(row -> rows.put(stampMillis, row));
         return oldest.isPresent();
     }
 
-    /**
-     * Empty if the event sees the present row.
-     *
-     * @param isBackfill whether the event is stamped before the table's load began
-     * @param streamMillis the stream's progress when the event arrived
-     */
-    Optional<byte[]> seenBy(SourceTime event, boolean isBackfill, long streamMillis, long newestStampMillis) {
-        // Those that it follows come first. There may be any number, so they are passed by halves.
-        Optional<byte[]> seen = Optional.empty();
-        long low = event.stampMillis();
+    Optional<Map.Entry<Long, EarlierRow>> lastUpTo(long stampMillis) {
+        return rows.scan(null, stampMillis == Long.MAX_VALUE ? null : stampMillis + 1).descending().first();
+    }
+
+    /** The row before the first change that is stamped after a time and is not seen. It is empty if all of those are seen. */
+    Optional<EarlierRow> firstUnseen(long afterMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isSeen) {
+        // Those that are seen come first. There may be any number, so they are passed by halves.
+        Optional<EarlierRow> seen = Optional.empty();
+        long low = afterMillis;
         long high = newestStampMillis;
         for (long after = low; low < high; after = low + (high - low) / 2) {
             Optional<Map.Entry<Long, EarlierRow>> next =
                     rows.scan(after + 1, null).first();
-            if (next.isEmpty() || !follows(event, isBackfill, streamMillis, next.get())) {
-                seen = next.map(entry -> entry.getValue().value());
+            if (next.isEmpty() || !isSeen.test(next.get())) {
+                seen = next.map(Map.Entry::getValue);
                 high = after;
             } else {
                 low = next.get().getKey();
@@ -65,11 +63,33 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         return seen;
     }
 
-    /** Deletes one call's worth of the versions that do not matter to events sent after a time, and returns the oldest that is left. */
-    Optional<EarlierRow> sweep(long sentAfterMillis) {
+    Optional<EarlierRow> firstAfter(long stampMillis) {
+        return changesAfter(stampMillis).first().map(Map.Entry::getValue);
+    }
+
+    /** Goes on from a stamp over one call's worth of the changes that were read before a time, and returns the stamp that it comes to. */
+    long pass(long stampMillis, long sentAfterMillis) {
+        long passed = stampMillis;
+        long bytes = 0;
+        for (Map.Entry<Long, EarlierRow> entry : changesAfter(stampMillis)) {
+            if (entry.getValue().matters(sentAfterMillis) || bytes > MAX_SWEPT_BYTES) {
+                break;
+            }
+            passed = entry.getKey();
+            bytes += BYTES_PER_ENTRY + entry.getValue().value().length;
+        }
+        return passed;
+    }
+
+    private Scan<Map.Entry<Long, EarlierRow>> changesAfter(long stampMillis) {
+        return stampMillis == Long.MAX_VALUE ? Scan.over(List.of()) : rows.scan(stampMillis + 1, null);
+    }
+
+    /** Deletes one call's worth of the versions that are needed no longer, and returns the oldest that is left. */
+    Optional<EarlierRow> sweep(Predicate<EarlierRow> isNeeded) {
         long bytes = 0;
         for (Map.Entry<Long, EarlierRow> entry : rows.scan()) {
-            if (entry.getValue().matters(sentAfterMillis) || bytes > MAX_SWEPT_BYTES) {
+            if (isNeeded.test(entry.getValue()) || bytes > MAX_SWEPT_BYTES) {
                 if (bytes > 0) {
                     rows.removeRange(null, entry.getKey());
                 }
@@ -79,13 +99,5 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         }
         rows.clear();
         return Optional.empty();
-    }
-
-    private static boolean follows(
-            SourceTime event, boolean isBackfill, long streamMillis, Map.Entry<Long, EarlierRow> change) {
-        EarlierRow replaced = change.getValue();
-        return !replaced.matters(streamMillis)
-                || (isBackfill && replaced.wasLoaded())
-                || event.follows(change.getKey(), replaced.replacedMillis(), replaced.wasPrompt());
     }
 }

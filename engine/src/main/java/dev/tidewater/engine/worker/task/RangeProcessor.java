@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.journal.JournalRecord;
@@ -561,6 +562,7 @@ public final class RangeProcessor {
                         index,
                         input.headRaisesWatermark() ? reason + DeadLetterWriter.RAISED_WATERMARK : reason);
             case Outcome.Failed(UnknownSchemaException unknown) -> onUnknownSchema(unknown, records, index);
+            case Outcome.Failed(JoinOrderException question) -> ask(question, siteOfHead());
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
@@ -606,6 +608,12 @@ public final class RangeProcessor {
     private boolean awaitSchema(UnknownSchemaException pending, CallSite site) {
         window.onBlocked();
         Verdicts.pendingAt(site, pending).ifPresent(problem -> blockage.block(site, problem, null));
+        return false;
+    }
+
+    private boolean ask(JoinOrderException question, CallSite site) {
+        window.onBlocked();
+        blockage.block(site, question.problemAt(site), null);
         return false;
     }
 
@@ -667,6 +675,9 @@ public final class RangeProcessor {
             when unknown.isPending() -> {
                 return awaitSchema(unknown, siteOf(due.get()));
             }
+            case Outcome.Failed(JoinOrderException question) -> {
+return ask(question, siteOf(due.get()));
+}
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
             }

@@ -54,7 +54,7 @@ final class OneCommit {
                 job.stages().getFirst(),
                 layout,
                 () -> 0,
-                new Joins(job, layout, new ProgressClock(() -> 0, () -> 0)),
+                new Joins(job, layout, new ProgressClock(() -> 0, () -> 0), () -> 0),
                 BroadcastCopies.NONE,
                 output -> Math.min(topicLimit, draft.maxRecordBytes(output)),
                 new StateAccess.Shared(),

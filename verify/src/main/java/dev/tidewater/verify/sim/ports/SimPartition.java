@@ -474,15 +474,19 @@ public final class SimPartition {
         return Result.ok(Result.Done.DONE);
     }
 
+    private Records asServed(Records records) {
+        return records.servedIn(leaderEpoch()).stampedByBroker(ownClockLagMillis.isPresent());
+    }
+
     void read(long offset, int namedEpoch, int maxBytes, Consumer<Result<Records>> then) {
         if (offset < hidden.stableEnd(extent().end()) || offset > endOf(batches.size())) {
-            then.accept(fetch(offset, namedEpoch, maxBytes).map(records -> records.servedIn(leaderEpoch())));
+            then.accept(fetch(offset, namedEpoch, maxBytes).map(this::asServed));
             return;
         }
         Runnable answer = new Runnable() {
             @Override
             public void run() {
-                then.accept(fetch(offset, namedEpoch, maxBytes).map(records -> records.servedIn(leaderEpoch())));
+                then.accept(fetch(offset, namedEpoch, maxBytes).map(SimPartition.this::asServed));
             }
         };
         readers.add(answer);

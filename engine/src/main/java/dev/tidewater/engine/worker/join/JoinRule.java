@@ -1,0 +1,74 @@
+package dev.tidewater.engine.worker.join;
+
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.time.TimeOfDay;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** What one range of a join goes by, besides the records' own times, when it keeps a row and when it makes a {@link RowChoice}. */
+final class JoinRule {
+    private final ProgressClock clock;
+    private final TimeOfDay timeOfDay;
+    private final LongSupplier loadStartMillis;
+    private final Supplier<Optional<JoinOrder>> order;
+
+    /** No change that the range has applied, or has inherited, is known to have arrived after this time. */
+    private long lastArrivalMillis;
+
+    JoinRule(ProgressClock clock, TimeOfDay timeOfDay, LongSupplier loadStartMillis, Supplier<Optional<JoinOrder>> order) {
+        this.clock = clock;
+        this.timeOfDay = timeOfDay;
+        this.loadStartMillis = loadStartMillis;
+        this.order = order;
+        this.lastArrivalMillis = clock.nowMillis();
+    }
+
+    boolean goesBy(JoinOrder candidate) {
+        return order.get().orElse(null) == candidate;
+    }
+
+    /**
+     * The stream's progress up to which the row that a change has replaced is kept. An event that arrives after the change may still be
+     * stamped before it.
+     */
+    long keptUntilMillis(long replacedMillis, Stamper stamper) {
+        boolean stampsMayDecide = stamper != Stamper.OTHER && !goesBy(JoinOrder.ARRIVAL);
+        return replacedMillis + (stampsMayDecide ? SourceTime.LONGEST_DELIVERY.toMillis() : 0);
+    }
+
+    long keptUntilMillis(JoinState.EarlierRow row) {
+        return keptUntilMillis(row.replacedMillis(), row.stamper());
+    }
+
+    /** Whether an event may be from before the table's load, and so older than every version of its row that is left. */
+    boolean mayBeBackfill(SourceTime event) {
+        return event.stampMillis() < loadStartMillis.getAsLong();
+    }
+
+    boolean isBackfill(SourceTime event) {
+        return mayBeBackfill(event) && loadStartMillis.getAsLong() != Long.MAX_VALUE;
+    }
+
+    void onChange(SourceTime change) {
+        lastArrivalMillis = Math.max(lastArrivalMillis, change.sentAfterMillis());
+    }
+
+    /** It spares most events a look at the changes that are stamped before them. */
+    boolean mayHaveChangesAfter(SourceTime event) {
+        return event.readMillis() < lastArrivalMillis;
+    }
+
+    /** Compares two nodes' readings of the {@link ProgressClock}. They show nothing if only one of the nodes had followed a leap. */
+    boolean isSurelyBefore(long millis, long laterMillis) {
+        return millis < laterMillis && laterMillis <= clock.nowMillis() && !clock.precedesLeap(millis) && !clock.hasLeapt();
+    }
+
+    /** The earliest time of day that a reading of the {@link ProgressClock} can stand for. */
+    long timeOfDayAt(long millis) {
+        return timeOfDay.lowestMillis() - (clock.nowMillis() - millis);
+    }
+}

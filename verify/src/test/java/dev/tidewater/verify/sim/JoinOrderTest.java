@@ -1,0 +1,205 @@
+package dev.tidewater.verify.sim;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.regex.Pattern;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which row a join gives an event when Kafka's timestamps contradict the order of arrival, and when it asks. */
+class JoinOrderTest extends StagedJoin {
+    private static final Pattern ADVICE = Pattern.compile("tidewater order-join --stage (\\S+) --by (\\w+)");
+
+    JoinOrderTest() {
+        super(JoinWaitsTest.joining());
+    }
+
+    @BeforeEach
+    void writeTheFirstRow() {
+        produce(ROWS, 1, 0);
+        pass(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STAMPS, 1, 200", "ARRIVAL, 2, 200", "STAMPS, 1, 120000", "ARRIVAL, 2, 0"})
+    void itAsksAboutAnEventThatWasHeldUpWhileItsRowChanged(JoinOrder answer, long row, long laterMillis) {
+        holdUpAnEventAcross(2, laterMillis);
+        answerAsAdvised(answer);
+
+        assertHealthyWith(row);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STAMPS, 1", "ARRIVAL, 2"})
+    void itAsksAboutAnEventInABacklogThatIsStampedBeforeItCanHaveBeenSent(JoinOrder answer, long row) {
+        sendAnOldEventAfterAChangeUntil(worker().loop().pause());
+        answerAsAdvised(answer);
+
+        assertHealthyWith(row);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STAMPS, 1", "ARRIVAL, 2"})
+    void aQuestionOutlastsARestart(JoinOrder answer, long row) {
+        holdUpAnEventAcross(2, 200);
+        restart(cluster.machines());
+        pass(300);
+        answerAsAdvised(answer);
+
+        assertHealthyWith(row);
+    }
+
+    @Test
+    void anAnswerInAdvanceOutlastsRestartsAndASavepoint() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
+        restart(cluster.machines());
+        pass(30);
+        holdUpAnEventAcross(2, 200);
+        cluster.startFrom(new Origin(saveAndLoseTheJob(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).allowingRepeats());
+        cluster.machines().forEach(cluster::boot);
+        rescaleToOne();
+        holdUpAnEventAcross(3, 200);
+
+        assertHealthyWith(1L, 2L);
+    }
+
+    @Test
+    void anAnswerForAStageWithNoJoinNamesThoseThatHaveOne() {
+        assertThat(order(new Remedy.OrderJoin(ROWS, JoinOrder.STAMPS)).toString()).contains("REFUSED", "[joined]");
+    }
+
+    @Test
+    void aChangeThatLeavesTheRowEqualIsNoQuestion() {
+        holdUpAnEventAcross(1, 200);
+
+        assertHealthyWith(1L);
+    }
+
+    @Test
+    void stampsThatInterleaveSlightlyAreNoQuestion() {
+        for (int row = 2; row <= 40; row++) {
+            produce(ROWS, row, 0);
+            world.timeline().runFor(5 * row * MILLIS);
+            produce(INPUT, 0, 300);
+            pass(1);
+        }
+
+        assertThat(laterResults()).hasSize(39);
+    }
+
+    @Test
+    void theStampsOfBrokersWhoseClocksDifferAreNoQuestion() {
+        only(ROWS).stampByOwnClock(0);
+        only(INPUT).stampByOwnClock(2_000);
+        holdUpAnEventAcross(2, 1_000);
+
+        assertHealthyWith(2L);
+    }
+
+    /** The new owner has no marks that show the change to be past, and the row before it is still kept. */
+    @Test
+    void aBackfillIsNoQuestionAndSeesThePresentRowAfterARestart() {
+        produce(ROWS, 2, 0);
+        pass(5);
+        produce(INPUT, 0, 86_400_000);
+        pass(1);
+        worker().kill();
+        produce(INPUT, 0, 86_400_000);
+        cluster.boot(worker());
+        pass(30);
+
+        assertHealthyWith(2L, 2L);
+    }
+
+    @Test
+    void byStampsEventsFindTheirsAmongTheVersionsOfAHotRow() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
+        for (int row = 1; row <= 20_000; row++) {
+            produce(ROWS, row, 0);
+            world.timeline().runFor(10 * MILLIS);
+        }
+        produce(INPUT, 0, 170_000);
+        produce(INPUT, 0, 1_000);
+        pass(2);
+
+        assertHealthyWith(3_001L, 19_901L);
+    }
+
+    @Test
+    void anEventThatWasHeldUpForLongerThanRowsAreKeptSeesTheRowOfItsStamp() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
+        holdUpAnEventAcross(2, 185_000);
+
+        assertThat(laterResults()).hasSize(1);
+        KnownBug.expectFailure("KN1a", "but was: 2L", () -> assertThat(laterResults().getFirst()).isEqualTo(1));
+    }
+
+    @Test
+    void anEventWithAnOldStampSeesTheChangeBeforeItAfterACrash() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        worker().kill();
+        pass(10);
+        sendAnOldEventAfterAChangeUntil(() -> cluster.boot(worker()));
+
+        assertThat(laterResults()).hasSize(1);
+        KnownBug.expectFailure("KN2a", "but was: 1L", () -> assertThat(laterResults().getFirst()).isEqualTo(2));
+    }
+
+    /** The event is stamped 0.8 s before the change. */
+    private void holdUpAnEventAcross(int row, long laterMillis) {
+        produce(ROWS, row, 0);
+        world.timeline().runFor(laterMillis * MILLIS);
+        produce(INPUT, 0, 800 + laterMillis);
+        pass(5);
+    }
+
+    private void sendAnOldEventAfterAChangeUntil(Runnable endOfOutage) {
+        produce(ROWS, 2, 0);
+        pass(3);
+        produce(INPUT, 0, 5_000);
+        endOfOutage.run();
+        pass(30);
+    }
+
+    private void answerAsAdvised(JoinOrder answer) {
+        assertThat(laterResults()).isEmpty();
+        Remedy advised = problems().stream()
+                .flatMap(problem -> ADVICE.matcher(problem).results())
+                .map(command -> new Remedy.OrderJoin(command.group(1), JoinOrder.named(command.group(2))))
+                .filter(remedy -> remedy.order() == answer)
+                .findFirst()
+                .orElseThrow();
+        order(advised);
+    }
+
+    private void assertHealthyWith(Long... rows) {
+        assertThat(problems()).isEmpty();
+        assertThat(laterResults()).containsExactly(rows);
+    }
+
+    private Machine worker() {
+        return cluster.workers().getFirst();
+    }
+}
