@@ -1,11 +1,11 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.memory.MemoryLog;
 import dev.tidewater.engine.protocol.Topics;
@@ -64,7 +64,11 @@ final class WatchedLog extends MemoryLog {
     /** A test's timestamps count as the broker's, so that no join asks what to go by. */
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
-        super.read(partition, offset, maxBytes, result -> then.accept(result.map(records -> records.stampedByBroker(true))));
+        super.read(
+                partition,
+                offset,
+                maxBytes,
+                result -> then.accept(result.map(records -> records.stampedByBroker(true))));
     }
 
     @Override

@@ -38,7 +38,7 @@ public record Records(
         Seal seal,
         int[] headerLengths,
         int servingEpoch,
-boolean areStampedByBroker) {
+        boolean areStampedByBroker) {
     public static final int NO_EPOCH = -1;
 
     /** The memory that a record takes in a reader's queue, apart from its key, value and headers. */
@@ -115,7 +115,8 @@ boolean areStampedByBroker) {
                 flaws,
                 seal,
                 headerLengths,
-                NO_EPOCH, false);
+                NO_EPOCH,
+                false);
     }
 
     /** With no flaws and no headers. */
@@ -263,7 +264,8 @@ boolean areStampedByBroker) {
                 flaws,
                 seal,
                 headerLengths,
-                epoch, hasBrokersStamps);
+                epoch,
+                hasBrokersStamps);
     }
 
     /** As if compaction had removed the records at some offsets. */
@@ -295,7 +297,8 @@ boolean areStampedByBroker) {
                 flaws,
                 seal,
                 IntStream.of(kept).map(this::headerLength).toArray(),
-                servingEpoch, areStampedByBroker);
+                servingEpoch,
+                areStampedByBroker);
     }
 
     private static long[] pick(long[] column, int[] indexes) {
@@ -335,6 +338,7 @@ boolean areStampedByBroker) {
                 others,
                 otherSeal,
                 headerLengths,
-                servingEpoch, areStampedByBroker);
+                servingEpoch,
+                areStampedByBroker);
     }
 }

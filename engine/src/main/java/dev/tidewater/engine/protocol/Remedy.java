@@ -1,7 +1,7 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.schema.SchemaSelector;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.time;
 
-import java.time.Duration;
 import dev.tidewater.api.EventTime;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /**
  * When the Kafka record that a call stems from was sent. It travels with all that the record causes on the way to a join.
@@ -17,7 +17,8 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
     private static final long NO_STAMP = -1;
 
     /** A join takes such a record as it arrives. */
-    public static final SourceTime UNKNOWN = new SourceTime(NO_STAMP, WatermarkRule.NONE, WatermarkRule.NONE, Stamper.OTHER);
+    public static final SourceTime UNKNOWN =
+            new SourceTime(NO_STAMP, WatermarkRule.NONE, WatermarkRule.NONE, Stamper.OTHER);
 
     public static final int BYTES = 3 * Long.BYTES;
 

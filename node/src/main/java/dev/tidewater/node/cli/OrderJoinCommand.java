@@ -17,8 +17,12 @@ final class OrderJoinCommand implements Callable<Integer> {
     @Option(names = "--stage", required = true, paramLabel = "STAGE", description = "The join's stage.")
     private String stage;
 
-    @Option(names = "--by", required = true, paramLabel = "ORDER",
-            description = "'stamps' if senders' timestamps are right, and records may be delivered late. Otherwise 'arrival'.")
+    @Option(
+            names = "--by",
+            required = true,
+            paramLabel = "ORDER",
+            description =
+                    "'stamps' if senders' timestamps are right, and records may be delivered late. Otherwise 'arrival'.")
     private String by;
 
     @ArgGroup(multiplicity = "1")

@@ -1,6 +1,5 @@
 package dev.tidewater.node.http;
 
-import dev.tidewater.node.document.OrderJoin;
 import static dev.tidewater.node.http.Response.unlessFailed;
 import static dev.tidewater.node.http.Route.Access.OPEN;
 import static dev.tidewater.node.http.Route.Access.OPERATE;
@@ -21,6 +20,7 @@ import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.FollowInput;
 import dev.tidewater.node.document.KeyPath;
+import dev.tidewater.node.document.OrderJoin;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;

@@ -1,6 +1,5 @@
 package dev.tidewater.node.openapi;
 
-import dev.tidewater.node.document.OrderJoin;
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.node.console.Scene;
 import dev.tidewater.node.document.AcceptLoss;
@@ -8,6 +7,7 @@ import dev.tidewater.node.document.AcceptStore;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.FollowInput;
+import dev.tidewater.node.document.OrderJoin;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;

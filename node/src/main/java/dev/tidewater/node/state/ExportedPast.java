@@ -1,8 +1,8 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.checkpoint.TombstoneRetention;
 import java.io.IOException;
 import java.util.Optional;
@@ -39,7 +39,7 @@ final class ExportedPast {
                 numberIn(line, LOAD_START),
                 numberIn(line, KEPT).map(kept -> new TombstoneRetention(kept, line.number(EXPIRED_BEFORE))),
                 Optional.empty(),
-line.optionalText(JOIN_ORDER).map(JoinOrder::named));
+                line.optionalText(JOIN_ORDER).map(JoinOrder::named));
     }
 
     private static Optional<Long> numberIn(ExportLine line, String name) {

@@ -1,8 +1,8 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
-import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.JoinChecker;

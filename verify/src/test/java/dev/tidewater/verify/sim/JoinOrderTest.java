@@ -1,32 +1,21 @@
 package dev.tidewater.verify.sim;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.regex.Pattern;
-import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.KnownBug;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.Codecs;
-import dev.tidewater.api.Job;
-import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.controller.savepoints.Origin;
-import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.Request;
-import dev.tidewater.engine.protocol.Response;
-import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.schema.JobSchema;
-import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which row a join gives an event when Kafka's timestamps contradict the order of arrival, and when it asks. */
 class JoinOrderTest extends StagedJoin {
@@ -77,7 +66,9 @@ class JoinOrderTest extends StagedJoin {
         restart(cluster.machines());
         pass(30);
         holdUpAnEventAcross(2, 200);
-        cluster.startFrom(new Origin(saveAndLoseTheJob(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).allowingRepeats());
+        cluster.startFrom(
+                new Origin(saveAndLoseTheJob(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
+                        .allowingRepeats());
         cluster.machines().forEach(cluster::boot);
         rescaleToOne();
         holdUpAnEventAcross(3, 200);
@@ -87,7 +78,8 @@ class JoinOrderTest extends StagedJoin {
 
     @Test
     void anAnswerForAStageWithNoJoinNamesThoseThatHaveOne() {
-        assertThat(order(new Remedy.OrderJoin(ROWS, JoinOrder.STAMPS)).toString()).contains("REFUSED", "[joined]");
+        assertThat(order(new Remedy.OrderJoin(ROWS, JoinOrder.STAMPS)).toString())
+                .contains("REFUSED", "[joined]");
     }
 
     @Test
@@ -153,7 +145,10 @@ class JoinOrderTest extends StagedJoin {
         holdUpAnEventAcross(2, 185_000);
 
         assertThat(laterResults()).hasSize(1);
-        KnownBug.expectFailure("KN1a", "but was: 2L", () -> assertThat(laterResults().getFirst()).isEqualTo(1));
+        KnownBug.expectFailure(
+                "KN1a",
+                "but was: 2L",
+                () -> assertThat(laterResults().getFirst()).isEqualTo(1));
     }
 
     @Test
@@ -164,7 +159,10 @@ class JoinOrderTest extends StagedJoin {
         sendAnOldEventAfterAChangeUntil(() -> cluster.boot(worker()));
 
         assertThat(laterResults()).hasSize(1);
-        KnownBug.expectFailure("KN2a", "but was: 1L", () -> assertThat(laterResults().getFirst()).isEqualTo(2));
+        KnownBug.expectFailure(
+                "KN2a",
+                "but was: 1L",
+                () -> assertThat(laterResults().getFirst()).isEqualTo(2));
     }
 
     /** The event is stamped 0.8 s before the change. */

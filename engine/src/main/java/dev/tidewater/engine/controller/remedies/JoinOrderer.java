@@ -5,11 +5,11 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
-import java.util.List;
-import java.util.Optional;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.time.SourceTime;
+import java.util.List;
+import java.util.Optional;
 
 /** Logs what an operator tells a join to go by. It is kept with the input of the join's stage, and so lasts as long as the stage. */
 final class JoinOrderer {
@@ -25,22 +25,26 @@ final class JoinOrderer {
                 .map(Stage::name)
                 .toList();
         if (!joins.contains(remedy.stage())) {
-            return new Assessment.Refused("the job has no stage " + remedy.stage() + " with a join. Those that have one are " + joins);
+            return new Assessment.Refused(
+                    "the job has no stage " + remedy.stage() + " with a join. Those that have one are " + joins);
         }
         if (!context.state().layout().has(Feature.JOIN_ORDERS)) {
-            return new Assessment.Refused("that takes feature level " + Feature.JOIN_ORDERS.level() + "; see tidewater raise-feature-level");
+            return new Assessment.Refused(
+                    "that takes feature level " + Feature.JOIN_ORDERS.level() + "; see tidewater raise-feature-level");
         }
         return new Assessment.Possible(consequenceOf(remedy), () -> record(remedy));
     }
 
     private static String consequenceOf(Remedy.OrderJoin remedy) {
         String rule = switch (remedy.order()) {
-            case STAMPS -> "are stamped no later than itself, and those that reached Kafka over "
-                    + SourceTime.LONGEST_DELIVERY.toMinutes() + " minutes before it."
-                    + " If its sender's clock is behind, it misses changes that were made before it was sent.";
-            case ARRIVAL -> "reached Kafka before it, even if they were made while its sender held it up."
-                    + " A backlog does not show that order. There, an event that is known to be stamped too early sees every change"
-                    + " that may have come before it, and the others go by their stamps.";
+            case STAMPS ->
+                "are stamped no later than itself, and those that reached Kafka over "
+                        + SourceTime.LONGEST_DELIVERY.toMinutes() + " minutes before it."
+                        + " If its sender's clock is behind, it misses changes that were made before it was sent.";
+            case ARRIVAL ->
+                "reached Kafka before it, even if they were made while its sender held it up."
+                        + " A backlog does not show that order. There, an event that is known to be stamped too early sees every change"
+                        + " that may have come before it, and the others go by their stamps.";
         };
         return "From now on, an event of stage " + remedy.stage() + " sees the changes that " + rule;
     }

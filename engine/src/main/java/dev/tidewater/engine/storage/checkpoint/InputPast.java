@@ -19,7 +19,7 @@ public record InputPast(
         @Field(2) Optional<Long> loadStartMillis,
         @Field(3) Optional<TombstoneRetention> retention,
         @Field(4) Optional<AcceptedGaps> acceptedGaps,
-@Field(170) Optional<JoinOrder> joinOrder) {
+        @Field(170) Optional<JoinOrder> joinOrder) {
     public static final InputPast UNKNOWN =
             new InputPast(Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
 

@@ -19,7 +19,8 @@ public enum JoinOrder {
         return Stream.of(values())
                 .filter(order -> order.word().equals(word))
                 .findAny()
-                .orElseThrow(() -> new IllegalArgumentException("a join goes by stamps or by arrival, not by '" + word + "'"));
+                .orElseThrow(() ->
+                        new IllegalArgumentException("a join goes by stamps or by arrival, not by '" + word + "'"));
     }
 
     /** As commands and exports spell it. */

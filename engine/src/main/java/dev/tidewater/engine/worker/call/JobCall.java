@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -57,6 +56,7 @@ import dev.tidewater.engine.worker.cache.PinnedPages;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.join.AlignedJoin;
+import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;

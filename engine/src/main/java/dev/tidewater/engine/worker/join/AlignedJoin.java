@@ -1,22 +1,22 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.api.Timer;
-import java.util.Map;
-import java.util.function.Predicate;
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinState.Summary;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,8 @@ public final class AlignedJoin<K, V> {
     private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
             throws Exception {
         Optional<byte[]> earlier = input != null && source.hasStamp() && summary.keepsRows()
-                ? new RowChoice(input.rule(), RowHistory.of(context), summary, source, streamMillis).choose(stage.name(), this::presentRow)
+                ? new RowChoice(input.rule(), RowHistory.of(context), summary, source, streamMillis)
+                        .choose(stage.name(), this::presentRow)
                 : Optional.empty();
         if (input == null || earlier.isEmpty()) {
             stage.function().process(key, event, context);
@@ -187,7 +188,8 @@ public final class AlignedJoin<K, V> {
         Summary summary = summary();
         Summary passed = summary.afterPassing(history.pass(summary.passedStampMillis(), sentAfterMillis));
         Optional<EarlierRow> next = history.firstAfter(passed.passedStampMillis());
-        long ageMillis = input.nowMillis() - next.map(EarlierRow::replacedMillis).orElse(input.rule().keptUntilMillis(oldest));
+        long ageMillis = input.nowMillis()
+                - next.map(EarlierRow::replacedMillis).orElse(input.rule().keptUntilMillis(oldest));
         if (next.isEmpty() && ageMillis < 0) {
             store(summary.restingFrom(oldest.replacedMillis()));
             context.timers().set(sweepAfter(oldest.replacedMillis(), REST_MILLIS));
@@ -198,12 +200,17 @@ public final class AlignedJoin<K, V> {
         }
         // The pauses double while the stream is behind, so that hours of that cost a few calls for each row.
         long pauseMillis = Math.max(FIRST_SWEEP_MILLIS, Math.min(ageMillis, 2 * timer.number()));
-        boolean hasMoreToPass = next.filter(row -> !row.matters(sentAfterMillis)).isPresent();
+        boolean hasMoreToPass =
+                next.filter(row -> !row.matters(sentAfterMillis)).isPresent();
         context.timers().set(hasMoreToPass ? timer.toTimer() : sweepAfter(input.nowMillis(), pauseMillis));
     }
 
     private static Timer sweepAfter(long millis, long pauseMillis) {
         return new JoinTimer(JoinTimer.Kind.SWEEP, millis + pauseMillis, pauseMillis).toTimer();
+    }
+
+    private byte[] presentRow() {
+        return stage.valueCodec().encode(Objects.requireNonNull(stage.tableLookup()).currentRow(context));
     }
 
     private V decode(byte[] value) {

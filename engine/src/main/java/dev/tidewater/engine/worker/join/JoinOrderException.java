@@ -12,13 +12,14 @@ public final class JoinOrderException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     JoinOrderException(String stage, long stampMillis) {
-        super(("blocked at an event that is stamped %s, since the join would give it one row by Kafka's timestamps, and another by the order of"
-                + " arrival. If senders' timestamps are right, and records were only delivered late: %s. If timestamps are not the times of"
-                + " sending, or a sender's clock is wrong: %s")
-                .formatted(
-                        Instant.ofEpochMilli(stampMillis),
-                        new Remedy.OrderJoin(stage, JoinOrder.STAMPS).command(),
-                        new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL).command()));
+        super(
+                ("blocked at an event that is stamped %s, since the join would give it one row by Kafka's timestamps, and another by the order of"
+                                + " arrival. If senders' timestamps are right, and records were only delivered late: %s. If timestamps are not the times of"
+                                + " sending, or a sender's clock is wrong: %s")
+                        .formatted(
+                                Instant.ofEpochMilli(stampMillis),
+                                new Remedy.OrderJoin(stage, JoinOrder.STAMPS).command(),
+                                new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL).command()));
     }
 
     public Problem problemAt(CallSite site) {

@@ -19,7 +19,11 @@ final class JoinRule {
     /** No change that the range has applied, or has inherited, is known to have arrived after this time. */
     private long lastArrivalMillis;
 
-    JoinRule(ProgressClock clock, TimeOfDay timeOfDay, LongSupplier loadStartMillis, Supplier<Optional<JoinOrder>> order) {
+    JoinRule(
+            ProgressClock clock,
+            TimeOfDay timeOfDay,
+            LongSupplier loadStartMillis,
+            Supplier<Optional<JoinOrder>> order) {
         this.clock = clock;
         this.timeOfDay = timeOfDay;
         this.loadStartMillis = loadStartMillis;
@@ -64,7 +68,10 @@ final class JoinRule {
 
     /** Compares two nodes' readings of the {@link ProgressClock}. They show nothing if only one of the nodes had followed a leap. */
     boolean isSurelyBefore(long millis, long laterMillis) {
-        return millis < laterMillis && laterMillis <= clock.nowMillis() && !clock.precedesLeap(millis) && !clock.hasLeapt();
+        return millis < laterMillis
+                && laterMillis <= clock.nowMillis()
+                && !clock.precedesLeap(millis)
+                && !clock.hasLeapt();
     }
 
     /** The earliest time of day that a reading of the {@link ProgressClock} can stand for. */

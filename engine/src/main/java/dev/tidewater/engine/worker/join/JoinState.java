@@ -1,8 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.Map;
-import dev.tidewater.engine.time.WatermarkRule;
-import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
@@ -10,8 +7,11 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -48,7 +48,13 @@ public final class JoinState {
      * @param restsFromMillis if those are all of the changes, the time from which the sweep's long pause counts. This field and the one
      *     before are stored only if some change has been passed
      */
-    record Summary(long firstEvent, long nextEvent, long lastDueMillis, long newestStampMillis, long passedStampMillis, long restsFromMillis) {
+    record Summary(
+            long firstEvent,
+            long nextEvent,
+            long lastDueMillis,
+            long newestStampMillis,
+            long passedStampMillis,
+            long restsFromMillis) {
         static final Summary EMPTY = new Summary(0, 0, Long.MIN_VALUE, -1, -1, WatermarkRule.NONE);
 
         boolean holdsEvents() {
@@ -116,7 +122,11 @@ public final class JoinState {
         }
 
         private static Summary read(ByteBuffer in) {
-            return new Summary(in.getLong(), in.getLong(), in.getLong(), in.getLong(),
+            return new Summary(
+                    in.getLong(),
+                    in.getLong(),
+                    in.getLong(),
+                    in.getLong(),
                     in.hasRemaining() ? in.getLong() : EMPTY.passedStampMillis,
                     in.hasRemaining() ? in.getLong() : EMPTY.restsFromMillis);
         }
@@ -175,13 +185,25 @@ public final class JoinState {
      * @param sentAfterMillis a time at which Kafka had not acknowledged that change yet
      * @param value the change that would bring it back, as it would be in the join's topic
      */
-    record EarlierRow(long replacedMillis, boolean wasPrompt, boolean wasLoaded, Stamper stamper, long sentAfterMillis, byte[] value) {
+    record EarlierRow(
+            long replacedMillis,
+            boolean wasPrompt,
+            boolean wasLoaded,
+            Stamper stamper,
+            long sentAfterMillis,
+            byte[] value) {
         private static final int PROMPT = 1;
         private static final int LOADED = 2;
         private static final int STAMPER_SHIFT = 2;
 
         static EarlierRow replacedBy(SourceTime change, byte[] value) {
-            return new EarlierRow(change.readMillis(), change.isPrompt(), change.isLoaded(), change.stamper(), change.sentAfterMillis(), value);
+            return new EarlierRow(
+                    change.readMillis(),
+                    change.isPrompt(),
+                    change.isLoaded(),
+                    change.stamper(),
+                    change.sentAfterMillis(),
+                    value);
         }
 
         /** Whether an event that was sent after a time may have been sent while this was the row. */
@@ -193,7 +215,8 @@ public final class JoinState {
             boolean hasArrival = stamper != Stamper.OTHER;
             ByteBuffer out = ByteBuffer.allocate((hasArrival ? 2 : 1) * Long.BYTES + 1 + value.length)
                     .putLong(replacedMillis)
-                    .put((byte) ((wasPrompt ? PROMPT : 0) | (wasLoaded ? LOADED : 0) | (stamper.bits() << STAMPER_SHIFT)));
+                    .put((byte)
+                            ((wasPrompt ? PROMPT : 0) | (wasLoaded ? LOADED : 0) | (stamper.bits() << STAMPER_SHIFT)));
             if (hasArrival) {
                 out.putLong(sentAfterMillis);
             }
@@ -205,7 +228,8 @@ public final class JoinState {
             byte flags = in.get();
             Stamper stamper = Stamper.ofBits(flags >> STAMPER_SHIFT);
             long sentAfterMillis = stamper == Stamper.OTHER ? WatermarkRule.NONE : in.getLong();
-            return new EarlierRow(replacedMillis, (flags & PROMPT) != 0, (flags & LOADED) != 0, stamper, sentAfterMillis, rest(in));
+            return new EarlierRow(
+                    replacedMillis, (flags & PROMPT) != 0, (flags & LOADED) != 0, stamper, sentAfterMillis, rest(in));
         }
     }
 

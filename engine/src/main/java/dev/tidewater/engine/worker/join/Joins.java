@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.time.TimeOfDay;
-import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
@@ -14,6 +12,8 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.Arrays;
@@ -116,7 +116,11 @@ public final class Joins {
                 coverage,
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
-                new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> topology.inputs().get(number).state().past().joinOrder()));
+                new JoinRule(
+                        clock,
+                        timeOfDay,
+                        () -> loadStartMillis[number],
+                        () -> topology.inputs().get(number).state().past().joinOrder()));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */

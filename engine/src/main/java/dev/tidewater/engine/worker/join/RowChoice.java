@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.worker.join.JoinState.Summary;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
+import dev.tidewater.engine.worker.join.JoinState.Summary;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +49,9 @@ final class RowChoice {
         if (hasMetDispute && !rule.goesBy(JoinOrder.ARRIVAL)) {
             byte[] row = byArrival.orElseGet(presentRow);
             byte[] byStamps = rowWith(this::seesByStamps).orElseGet(presentRow);
-            byte[] withoutDisputes = rowWith(change -> cameEarlier(change) ? seesByStamps(change) : seesUndisputed(change)).orElseGet(presentRow);
+            byte[] withoutDisputes = rowWith(
+                            change -> cameEarlier(change) ? seesByStamps(change) : seesUndisputed(change))
+                    .orElseGet(presentRow);
             if (!Arrays.equals(row, byStamps) && !Arrays.equals(row, withoutDisputes)) {
                 throw new JoinOrderException(stage, event.stampMillis());
             }
@@ -68,12 +70,15 @@ final class RowChoice {
     }
 
     private Optional<byte[]> rowAfter(long seenUpToMillis, Predicate<Map.Entry<Long, EarlierRow>> sees) {
-        return history.firstUnseen(seenUpToMillis, summary.newestStampMillis(), sees).map(EarlierRow::value);
+        return history.firstUnseen(seenUpToMillis, summary.newestStampMillis(), sees)
+                .map(EarlierRow::value);
     }
 
     private boolean seesByStamps(Map.Entry<Long, EarlierRow> change) {
         return hasTwoOrders(change.getValue())
-                ? change.getKey() <= event.stampMillis() || isLoadedFor(change.getValue()) || rule.keptUntilMillis(change.getValue()) < streamMillis
+                ? change.getKey() <= event.stampMillis()
+                        || isLoadedFor(change.getValue())
+                        || rule.keptUntilMillis(change.getValue()) < streamMillis
                 : seesUndisputed(change);
     }
 
@@ -105,7 +110,8 @@ final class RowChoice {
                 && sentAfterMillis != WatermarkRule.NONE
                 && event.stampMillis() < rule.timeOfDayAt(sentAfterMillis) - SourceTime.SENDING_MILLIS
                 && row.sentAfterMillis() <= event.readMillis()
-                && (row.replacedMillis() <= event.readMillis() || change.getKey() <= rule.timeOfDayAt(event.readMillis()));
+                && (row.replacedMillis() <= event.readMillis()
+                        || change.getKey() <= rule.timeOfDayAt(event.readMillis()));
     }
 
     /** Whether a change is disputed because it is stamped no later than the event, and came after it. */

@@ -1,14 +1,14 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.api.Scan;
-import java.util.List;
-import java.util.function.Predicate;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.Scan;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The earlier versions of one key's row, within one call. Each entry is a change's timestamp and the row that it replaced. A
@@ -41,11 +41,14 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
     }
 
     Optional<Map.Entry<Long, EarlierRow>> lastUpTo(long stampMillis) {
-        return rows.scan(null, stampMillis == Long.MAX_VALUE ? null : stampMillis + 1).descending().first();
+        return rows.scan(null, stampMillis == Long.MAX_VALUE ? null : stampMillis + 1)
+                .descending()
+                .first();
     }
 
     /** The row before the first change that is stamped after a time and is not seen. It is empty if all of those are seen. */
-    Optional<EarlierRow> firstUnseen(long afterMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isSeen) {
+    Optional<EarlierRow> firstUnseen(
+            long afterMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isSeen) {
         // Those that are seen come first. There may be any number, so they are passed by halves.
         Optional<EarlierRow> seen = Optional.empty();
         long low = afterMillis;

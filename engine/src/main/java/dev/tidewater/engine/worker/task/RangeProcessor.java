@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.journal.JournalRecord;
@@ -44,6 +43,7 @@ import dev.tidewater.engine.worker.input.PlacementWatch;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
@@ -676,8 +676,8 @@ public final class RangeProcessor {
                 return awaitSchema(unknown, siteOf(due.get()));
             }
             case Outcome.Failed(JoinOrderException question) -> {
-return ask(question, siteOf(due.get()));
-}
+                return ask(question, siteOf(due.get()));
+            }
             case Outcome.Failed(Throwable error) -> {
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
             }
