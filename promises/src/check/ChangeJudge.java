@@ -269,7 +269,7 @@ final class ChangeJudge {
                     long latest = call.start < createdBy ? Math.max(call.end, firstResult) : call.end;
                     changes.stream()
                             .filter(change -> change.id() >= oldest
-                                    && (change.start < latest || racesWithAFastClock(call, change)))
+                                    && change.start < latest)
                             .forEach(change -> allowed.add(change.is("delete") ? 0 : change.id()));
                     List<Long> seen = rows.getOrDefault(call.id(), List.of());
                     if (seen.size() != 1 || !allowed.containsAll(seen)) {
@@ -279,11 +279,6 @@ final class ChangeJudge {
                                         + ", and not one of " + allowed);
                     }
                 });
-    }
-
-    /** PR85 assumes that the senders' clocks agree. docs/joins.md says what a call may see if a change is stamped ahead, as those that close time are. */
-    private static boolean racesWithAFastClock(Post call, Post change) {
-        return change.entry.time() * 1000 - change.end > 400_000 && change.start - call.end <= 500_000;
     }
 
     private void erasures() {

@@ -81,6 +81,11 @@ final class Changes {
         cluster.nodes().forEach(Node::start);
         spawn("watch", clients::watch);
         run.startJob();
+        // The senders stamp each record as they send it, and the faults hold up deliveries.
+        String order = "{\"stage\":\"planned\",\"by\":\"stamps\",\"confirm\":true}";
+        if (!await(120, () -> clients.order("order-join", order).code() == 200)) {
+            note("harness-error", "the join could not be told to go by stamps");
+        }
         spawn("follow", customers::follow);
         return load;
     }

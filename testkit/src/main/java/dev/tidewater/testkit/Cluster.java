@@ -1,5 +1,8 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.protocol.RemedyAnswer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
@@ -124,6 +127,15 @@ final class Cluster {
                 .client();
         this.worker = startWorker();
         command(new Command.Rescale(1));
+        job.stages().stream().filter(stage -> stage.tableLookup() != null).forEach(join -> orderByArrival(join.name()));
+    }
+
+    private void orderByArrival(String stage) {
+        Remedy order = new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL);
+        RemedyAnswer answer = ask((asked, then) -> asked.remedy(order, true, then));
+        if (answer.kind() != RemedyAnswer.Kind.APPLIED) {
+            throw new AssertionError(order + " was refused: " + answer);
+        }
     }
 
     void abandonState(String name) {

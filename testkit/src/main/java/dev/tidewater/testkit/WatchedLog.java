@@ -61,7 +61,7 @@ final class WatchedLog extends MemoryLog {
         super.append(partition, record, then);
     }
 
-    /** A test's timestamps count as the broker's, so that no join asks what to go by. */
+    /** A test's timestamps count as the broker's, so that a join believes them in a backlog. */
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
         super.read(

@@ -406,6 +406,8 @@ class KafkaLogIT extends LogContract {
         }
 
         assertThat(readToEnd(new Partition(topic, 0), 0).getFirst().timestamp()).isBetween(before, nowMillis());
+        Result<Records> read = settle(then -> log().read(new Partition(topic, 0), 0, 1 << 20, then));
+        assertThat(read.map(Records::areStampedByBroker)).isEqualTo(Result.ok(true));
     }
 
     @Test

@@ -19,8 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which row a join gives an event when Kafka's timestamps contradict the order of arrival, and when it asks. */
 class JoinOrderTest extends StagedJoin {
-    private static final Pattern ADVICE = Pattern.compile("tidewater order-join --stage (\\S+) --by (\\w+)");
-
     JoinOrderTest() {
         super(JoinWaitsTest.joining());
     }
@@ -93,8 +91,8 @@ class JoinOrderTest extends StagedJoin {
     void stampsThatInterleaveSlightlyAreNoQuestion() {
         for (int row = 2; row <= 40; row++) {
             produce(ROWS, row, 0);
-            world.timeline().runFor(5 * row * MILLIS);
-            produce(INPUT, 0, 300);
+            world.timeline().runFor(10 * row * MILLIS);
+            produce(INPUT, 0, 350);
             pass(1);
         }
 
@@ -179,22 +177,6 @@ class JoinOrderTest extends StagedJoin {
         produce(INPUT, 0, 5_000);
         endOfOutage.run();
         pass(30);
-    }
-
-    private void answerAsAdvised(JoinOrder answer) {
-        assertThat(laterResults()).isEmpty();
-        Remedy advised = problems().stream()
-                .flatMap(problem -> ADVICE.matcher(problem).results())
-                .map(command -> new Remedy.OrderJoin(command.group(1), JoinOrder.named(command.group(2))))
-                .filter(remedy -> remedy.order() == answer)
-                .findFirst()
-                .orElseThrow();
-        order(advised);
-    }
-
-    private void assertHealthyWith(Long... rows) {
-        assertThat(problems()).isEmpty();
-        assertThat(laterResults()).containsExactly(rows);
     }
 
     private Machine worker() {

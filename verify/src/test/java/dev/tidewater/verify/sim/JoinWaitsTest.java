@@ -153,13 +153,6 @@ class JoinWaitsTest extends StagedJoin {
 
     static Job joining() {
         Pipeline pipeline = new Pipeline();
-        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
-                .byKey()
-                .join(
-                        "joined",
-                        pipeline.table(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)),
-                        (_, row) -> row.map(Long::parseLong).orElse(0L))
-                .to(COUNTS);
-        return pipeline.job();
+return withRows(pipeline, pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)).byKey());
     }
 }

@@ -1,5 +1,11 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import java.util.regex.Pattern;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.OutputRecords.Entry;
@@ -9,6 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 /** One worker runs a join of one key. A row is a number, and a result is the row that its event saw, or 0. */
 abstract class StagedJoin extends StagedCounts {
     static final String ROWS = "rows";
+
+    private static final Pattern ADVICE = Pattern.compile("tidewater order-join --stage (\\S+) --by (\\w+)");
 
     StagedJoin(Job job) {
         super(job);
@@ -26,8 +34,33 @@ abstract class StagedJoin extends StagedCounts {
         return counts().stream().skip(1).toList();
     }
 
+    void answerAsAdvised(JoinOrder answer) {
+        assertThat(laterResults()).isEmpty();
+        Remedy advised = problems().stream()
+                .flatMap(problem -> ADVICE.matcher(problem).results())
+                .map(command -> new Remedy.OrderJoin(command.group(1), JoinOrder.named(command.group(2))))
+                .filter(remedy -> remedy.order() == answer)
+                .findFirst()
+                .orElseThrow();
+        order(advised);
+    }
+
+    void assertHealthyWith(Long... rows) {
+        assertThat(problems()).isEmpty();
+        assertThat(laterResults()).containsExactly(rows);
+    }
+
     void produce(String topic, int value, long ageMillis) {
         Entry record = new Entry(Codecs.STRING.encode("key"), Codecs.STRING.encode("" + value), List.of());
         only(topic).produce(List.of(record), world.timeline().wallMillis() - ageMillis, 0);
+    }
+
+    static Job withRows(Pipeline pipeline, KeyedFlow<String, String> events) {
+events.join(
+                        "joined",
+                        pipeline.table(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)),
+                        (_, row) -> row.map(Long::parseLong).orElse(0L))
+                .to(COUNTS);
+        return pipeline.job();
     }
 }

@@ -1,0 +1,72 @@
+package dev.tidewater.verify.sim;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** As {@link JoinOrderTest}, for events that pass another stage on their way to the join. */
+class JoinOrderBehindAStageTest extends StagedJoin {
+    private static final int BY_TIMER = 1;
+
+    JoinOrderBehindAStageTest() {
+        super(joining());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STAMPS, 1", "ARRIVAL, 0"})
+    void itAsksAboutAChangeThatWasHeldUpAndStillOvertookAnEvent(JoinOrder answer, long row) {
+        Runnable mend = cluster.kafka().takeOffline(Cluster.TOPICS.control().replace("control", "to.detour"));
+        produce(INPUT, 0, 0);
+        pass(2);
+        produce(ROWS, 1, 3_000);
+        pass(2);
+        mend.run();
+        pass(10);
+        answerAsAdvised(answer);
+
+        assertHealthyWith(row);
+    }
+
+    @Test
+    void whatATimerEmitsWithAnOldStampIsNoQuestion() {
+        produce(ROWS, 1, 0);
+        pass(2);
+        produce(INPUT, BY_TIMER, 0);
+        pass(5);
+
+        assertHealthyWith(1L);
+    }
+
+    private static Job joining() {
+        Pipeline pipeline = new Pipeline();
+        var events = pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
+                .keyBy(_ -> "key", Codecs.STRING, Codecs.STRING)
+                .process("detour", new Detour())
+                .byKey(Codecs.STRING);
+        return withRows(pipeline, events);
+    }
+
+    private static final class Detour implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String value, Context context, Consumer<String> out) {
+            if (Integer.parseInt(value) == BY_TIMER) {
+                context.timers().set(new Timer(Timer.Domain.PROCESSING_TIME, context.timers().nowMillis() - 5_000, ""));
+            } else {
+                out.accept(value);
+            }
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            out.accept("");
+        }
+    }
+}
