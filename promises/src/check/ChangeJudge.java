@@ -268,8 +268,7 @@ final class ChangeJudge {
                     Set<Long> allowed = new TreeSet<>(oldest == 0 ? Set.of(0L) : Set.of());
                     long latest = call.start < createdBy ? Math.max(call.end, firstResult) : call.end;
                     changes.stream()
-                            .filter(change -> change.id() >= oldest
-                                    && change.start < latest)
+                            .filter(change -> change.id() >= oldest && change.start < latest)
                             .forEach(change -> allowed.add(change.is("delete") ? 0 : change.id()));
                     List<Long> seen = rows.getOrDefault(call.id(), List.of());
                     if (seen.size() != 1 || !allowed.containsAll(seen)) {

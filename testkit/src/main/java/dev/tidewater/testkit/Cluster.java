@@ -1,8 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.engine.protocol.RemedyAnswer;
-import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
@@ -21,6 +18,8 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.MetricChanges;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
@@ -29,6 +28,7 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.worker.OpenResources;
 import dev.tidewater.engine.worker.Worker;

@@ -7,6 +7,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,7 +59,9 @@ class JoinOrderBehindAStageTest extends StagedJoin {
         @Override
         public void process(String key, String value, Context context, Consumer<String> out) {
             if (Integer.parseInt(value) == BY_TIMER) {
-                context.timers().set(new Timer(Timer.Domain.PROCESSING_TIME, context.timers().nowMillis() - 5_000, ""));
+                context.timers()
+                        .set(new Timer(
+                                Timer.Domain.PROCESSING_TIME, context.timers().nowMillis() - 5_000, ""));
             } else {
                 out.accept(value);
             }

@@ -1,16 +1,15 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.KnownBug;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

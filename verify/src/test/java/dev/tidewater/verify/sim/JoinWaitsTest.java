@@ -153,6 +153,8 @@ class JoinWaitsTest extends StagedJoin {
 
     static Job joining() {
         Pipeline pipeline = new Pipeline();
-return withRows(pipeline, pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)).byKey());
+        return withRows(
+                pipeline,
+                pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)).byKey());
     }
 }

@@ -1,15 +1,16 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.api.flow.KeyedFlow;
-import dev.tidewater.api.flow.Pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
-import java.util.regex.Pattern;
+
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 
 /** One worker runs a join of one key. A row is a number, and a result is the row that its event saw, or 0. */
@@ -56,7 +57,7 @@ abstract class StagedJoin extends StagedCounts {
     }
 
     static Job withRows(Pipeline pipeline, KeyedFlow<String, String> events) {
-events.join(
+        events.join(
                         "joined",
                         pipeline.table(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)),
                         (_, row) -> row.map(Long::parseLong).orElse(0L))

@@ -210,7 +210,8 @@ public final class AlignedJoin<K, V> {
     }
 
     private byte[] presentRow() {
-        return stage.valueCodec().encode(Objects.requireNonNull(stage.tableLookup()).currentRow(context));
+        return stage.valueCodec()
+                .encode(Objects.requireNonNull(stage.tableLookup()).currentRow(context));
     }
 
     private V decode(byte[] value) {
