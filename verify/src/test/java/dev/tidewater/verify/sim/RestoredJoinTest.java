@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -101,6 +103,7 @@ class RestoredJoinTest extends StagedRows {
         restore(saved, false);
         assertBlockedAtAGap();
 
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
         write(INPUT, "ann", 0, beforeTheChangeMillis);
         order(PASS_THE_GAPS);
 
