@@ -1,11 +1,11 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FinishedCopies;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
