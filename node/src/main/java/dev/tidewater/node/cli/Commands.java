@@ -53,6 +53,7 @@ public final class Commands {
             "retry-record",
             "believe-time",
             "reject-schema",
+            "order-join",
             "worker-gone",
             "accept-loss",
             "accept-store",
@@ -151,6 +152,7 @@ public final class Commands {
             case "retry-record" -> new RetryRecordCommand();
             case "believe-time" -> new BelieveTimeCommand();
             case "reject-schema" -> new RejectSchemaCommand();
+            case "order-join" -> new OrderJoinCommand();
             case "worker-gone" -> new WorkerGoneCommand();
             case "accept-loss" -> new AcceptLossCommand();
             case "raise-feature-level" -> new RaiseFeatureLevelCommand();

@@ -8,6 +8,7 @@ import dev.tidewater.node.document.BelieveTime;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.FollowInput;
+import dev.tidewater.node.document.OrderJoin;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;
@@ -47,6 +48,7 @@ public final class OpenApi {
             Preview.class,
             RaiseFeatureLevel.class,
             RejectSchema.class,
+            OrderJoin.class,
             RemedyResult.class,
             Repartition.class,
             ReplaceJournal.class,

@@ -60,6 +60,7 @@ import dev.tidewater.engine.worker.cache.PinnedPages;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.join.AlignedJoin;
+import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
@@ -739,7 +740,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     private Outcome outcomeOf(Throwable thrown) {
-        if (thrown instanceof UnknownSchemaException) {
+        if (thrown instanceof UnknownSchemaException || thrown instanceof JoinOrderException) {
             return new Outcome.Failed(thrown);
         }
         if (thrown instanceof BadRecordException) {

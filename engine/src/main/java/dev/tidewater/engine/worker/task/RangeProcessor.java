@@ -45,6 +45,7 @@ import dev.tidewater.engine.worker.input.PlacementWatch;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
@@ -562,6 +563,7 @@ public final class RangeProcessor {
                         index,
                         input.headRaisesWatermark() ? reason + DeadLetterWriter.RAISED_WATERMARK : reason);
             case Outcome.Failed(UnknownSchemaException unknown) -> onUnknownSchema(unknown, records, index);
+            case Outcome.Failed(JoinOrderException question) -> ask(question, siteOfHead());
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
@@ -607,6 +609,12 @@ public final class RangeProcessor {
     private boolean awaitSchema(UnknownSchemaException pending, CallSite site) {
         window.onBlocked();
         Verdicts.pendingAt(site, pending).ifPresent(problem -> blockage.block(site, problem, null));
+        return false;
+    }
+
+    private boolean ask(JoinOrderException question, CallSite site) {
+        window.onBlocked();
+        blockage.block(site, question.problemAt(site), null);
         return false;
     }
 
@@ -670,6 +678,9 @@ public final class RangeProcessor {
             case Outcome.Failed(UnknownSchemaException unknown)
             when unknown.isPending() -> {
                 return awaitSchema(unknown, siteOf(due.get()));
+            }
+            case Outcome.Failed(JoinOrderException question) -> {
+                return ask(question, siteOf(due.get()));
             }
             case Outcome.Failed(Throwable error) -> {
                 Optional<Timer> found = TimerSuccessor.afterSearch(timer, homeStage());
