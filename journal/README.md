@@ -67,6 +67,11 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [A late record meets an erasure at the watermark of its own partition](decisions/late-records-and-erasure.md)
 - [A broadcast table has one index, by decoded key](decisions/one-index-for-a-broadcast-table.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
+- [Copying a savepoint back while a job reads it](decisions/copying-a-savepoint-back.md)
+- [A skip of an operator's timer gives up one thing](decisions/exact-skips.md)
+- [Leaps in event time](decisions/leaps-in-event-time.md)
+- [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
+- [The cut at which a graph closes](decisions/the-closing-cut.md)
 
 ## Speed
 - [The baseline](runs/baseline.md)
@@ -517,5 +522,45 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [PB1](bugs/bug-PB1-broadcast-rows-return-after-a-growth.md). Deleted rows of a broadcast table came back at a worker's restart, if the table had gained partitions
 - [PB6](bugs/bug-PB6-import-of-a-grown-table.md). A job from an import rejected the older rows of a grown table
 - [PB7](bugs/bug-PB7-added-partition-taken-for-a-load.md). A restore took a table's added partitions for a first load
+- [BK2](bugs/bug-BK2-translation-across-a-cleaned-gap.md). `savepoint translate` printed a wrong offset for a compacted input
+- [BK4](bugs/bug-BK4-deletion-after-a-copy-back.md). After a savepoint was copied back, a deletion removed files that a job read
+- [BK5](bugs/bug-BK5-short-manifest.md). A manifest that was cut short made every later savepoint hang
+- [BK6](bugs/bug-BK6-advice-for-the-wrong-instance.md). Refusals named the wrong instance, and then advised deleting the journal
+- [BK7](bugs/bug-BK7-lost-copy-of-the-control-log.md). A lost copy of the control log was never replaced
+- [BK8](bugs/bug-BK8-remedies-forget-added-partitions.md). Remedies forgot the partitions that an input had gained
+- [BK9](bugs/bug-BK9-copy-onto-a-damaged-file.md). `savepoint copy` reported success for an unusable copy
+- [CH1](bugs/bug-CH1-dropped-join.md). A change that drops a join lost the events that it held
+- [CH2](bugs/bug-CH2-held-format.md). Held events were decoded with a new codec
+- [CH3](bugs/bug-CH3-start-latest.md). A replacing stage read records again
+- [CH4](bugs/bug-CH4-replaced-table.md). A kept join answered with the rows of a dropped table
+- [CH5](bugs/bug-CH5-held-late.md). Held events were late in a new window
+- [KN1](bugs/bug-KN1-held-up-event-sees-a-later-row.md). A `join` showed an event that was held up a row from after it
+- [KN2](bugs/bug-KN2-old-stamps-in-a-backlog.md). A pause changed a `join`'s answers if events had old timestamps
+- [KN5](bugs/bug-KN5-one-wrong-time.md). One wrong time made the rest of a backlog late
+- [LD1](bugs/bug-LD1-renamed-in-order.md). Renaming a step behind inTimeOrder lost its waiting events
+- [OD1](bugs/bug-OD1-order-takes-in-harmless-doubts.md). `resume-output` also took in workers that were about to go on by themselves
+- [PB2](bugs/bug-PB2-skip-drops-a-whole-instant.md). A skip behind `joinAsOf` dropped all of a key's records of that instant
+- [PB3](bugs/bug-PB3-skipped-result-silences-a-window.md). After a skip of one result of a window `withUpdates()`, that window gave no more
+- [PB5](bugs/bug-PB5-import-swaps-a-joins-sides.md). An import took an export for code whose join had its sides swapped
+- [PB8](bugs/bug-PB8-combined-records-dropped-in-an-upgrade.md). In a rolling upgrade that changed a window's size, new workers dropped what old ones had combined
+- [PB10](bugs/bug-PB10-added-erasure-misses-timers.md). An erasure that an upgrade added missed the timers from before the upgrade
+- [PB11](bugs/bug-PB11-early-results-added-to-open-windows.md). Windows that were open when an upgrade added `earlyEvery` gave no early result
+- [PB12](bugs/bug-PB12-hang-in-an-added-partition.md). A record that hung in an added partition ended one worker after another
+- [PB13](bugs/bug-PB13-forced-skip-never-spent.md). A forced skip of a timer that had gone kept every change of the graph from beginning
+- [PC1](bugs/bug-PC1-idle-before-senders-reconnect.md). A partition went idle before a Java producer had left a silent broker
+- [PC2](bugs/bug-PC2-latest-splits-a-transaction.md). `--start latest` dropped the first half of a transaction that committed later
+- [PC3](bugs/bug-PC3-time-starts-at-a-marker.md). `--start TIME` began at a transaction's marker, and counted older events
+- [PC4](bugs/bug-PC4-refused-writes-count-as-idleness.md). An outage that stopped writes, but not reads, counted as idleness
+- [PC6](bugs/bug-PC6-expired-entries-count-towards-a-limit.md). A read by name counted expired entries towards its limit
+- [RC2](bugs/bug-RC2-comma-in-a-brokers-path.md). A comma in a broker's path scattered its data
+- [TL1](bugs/bug-TL1-sorted-row-outlives-its-tombstone.md). JB1's fix let a grown table keep a deleted row
+- [TL2](bugs/bug-TL2-quiet-stream-is-restored-as-new.md). BK1's fix gave later rows to the backlog of a stream that had been quiet
+- [TL3](bugs/bug-TL3-row-changes-during-the-sort.md). A row that changed while a grown table was sorted was missing for earlier events
+- [TL4](bugs/bug-TL4-copy-leaves-out-the-note.md). `savepoint copy` left out the note of `copy-unread`
+- [TL5](bugs/bug-TL5-offsets-empty-a-reduced-table.md). BK3's fix let a file of offsets silently empty a table
+- [TM1](bugs/bug-TM1-marks-reorder-an-instant.md). JB5's fix reordered a key's records of one instant after a growth
+- [TM2](bugs/bug-TM2-growth-stops-running-workers.md). PB1's fix stopped running workers when a compacted broadcast table grew
+- [TM3](bugs/bug-TM3-stray-row-taken-for-a-growth.md). PB1's fix took one stray row for a growth, and stopped every new worker
+- [TM5](bugs/bug-TM5-input-refetched-while-a-table-is-away.md). JB6's fix read the input every 20 ms while a broadcast table was away
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).

@@ -7,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,12 +50,18 @@ class GrowingTableTest extends StagedCounts {
 
     @Test
     void anEventSeesARowThatWentToTheNewPartitionBeforeTheJobHadNoticedThat() {
-        loadAndGrow();
-        setRow(2);
-        lookUp();
+        // The job also looks for a growth now and then, so the growth comes at several times between two looks.
+        for (int millis = 0; millis < 2_000; millis += 350) {
+            GrowingTableTest run = new GrowingTableTest();
+            run.start();
+            run.world.timeline().runFor(millis * Timeline.MILLIS);
+            run.loadAndGrow();
+            run.setRow(2);
+            run.lookUp();
 
-        assertRight(2);
-        assertThat(problems()).isEmpty();
+            run.assertRight(2);
+            assertThat(run.problems()).isEmpty();
+        }
     }
 
     @Test

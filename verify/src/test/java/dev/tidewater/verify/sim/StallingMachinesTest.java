@@ -104,7 +104,8 @@ class StallingMachinesTest extends StagedFleet {
 
     @Test
     void theTermsOfARestartedFleetAreNotWaitedForLikeThoseOfAStalledOne() {
-        startUnderLoad(64, 0);
+        // Most are fenced for their closed connections, and over sixteen must be left to fall silent.
+        startUnderLoad(112, 0);
         List<Machine> all = cluster.machines();
         all.forEach(Machine::kill);
         pass(1);
