@@ -9,5 +9,6 @@ While a worker was paused, rows changed, and 3 s later came events that were sta
 **Fix.** Such an event stops its range with `join-order`, if a change that may have come before it makes a difference. See [the decision](../decisions/stamps-or-arrival.md).
 
 **Test.** `JoinOrderTest`. The outside script answers no questions, so it now ends without its results. With `--by arrival`, as `status` words it, all 40 are right.
+Its control, with no pause, now stops and asks too, since a job that keeps up cannot tell it from KN1.
 
 **Cost.** As for [KN1](bug-KN1-held-up-event-sees-a-later-row.md). If both topics' senders are over 0.4 s behind both the workers' and the brokers' clocks, as a mirror's records are, a backlog can make the join ask although they agree with each other.
