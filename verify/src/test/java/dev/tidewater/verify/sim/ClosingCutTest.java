@@ -169,6 +169,31 @@ class ClosingCutTest {
         assertOneBillEach(job);
     }
 
+    @Test
+    void whatWasLateForAStageIsLateForTheOneThatResumesIt() {
+        EventTime<String> time =
+                EventTime.<String>of(Long::parseLong, Duration.ZERO).lateTo("late");
+        Job first = job(pipeline -> pipeline.from(reading("uses").eventTime(time)));
+        Job second =
+                job(pipeline -> pipeline.from(reading("uses").named("renamed").eventTime(time)));
+        StagedChange job = new StagedChange(first, first);
+        job.start(NEW_WORKERS.size());
+        job.send("uses", "ann", "500");
+        job.await("the first bill", () -> !job.bills.isEmpty());
+
+        job.offer(
+                second,
+                List.of("uses"),
+                new InputStarts(Map.of("uses", new StartAt.Resume()), Optional.empty()),
+                NEW_WORKERS);
+        job.await("the change", job::hasChanged);
+        job.send("uses", "ann", "5");
+        job.send("uses", "ann", "501");
+        job.await("the last bill", () -> job.bills.contains("501"));
+
+        assertThat(job.bills).containsExactly("500", "501");
+    }
+
     private StagedChange start(Job first) {
         StagedChange job = new StagedChange(first, first);
         job.start(NEW_WORKERS.size());

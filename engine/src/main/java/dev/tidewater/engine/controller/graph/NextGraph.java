@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
 /** A graph that is ready to take the place of the job's. It lacks only what cannot be known until the job has stopped. */
@@ -38,7 +39,10 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
             }
             NewInput added = newInput(stage, state);
             inputs.add(added.input().placedAt(nextId, input.timers()));
-            long watermark = firstWatermarkOf(job.stages().get(stage), state);
+            Stage<?, ?> code = job.stages().get(stage);
+            long first = firstWatermarkOf(code, state);
+            boolean keepsTime = code.eventTime() != null && diff.replacements().resumes(code.name());
+            LongUnaryOperator watermark = closing -> keepsTime ? Math.max(closing, first) : first;
             for (int index = 0; index < added.input().partitions(); index++) {
                 Epoch epoch = new Epoch(state.nextEpoch() + starts.size());
                 starts.add(added.startOf(index, epoch, Range.whole(nextId++), watermark));

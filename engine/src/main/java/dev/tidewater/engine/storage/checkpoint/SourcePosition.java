@@ -146,13 +146,20 @@ public record SourcePosition(
                 .toList();
     }
 
-    /** The same offsets, for a stage with an event time of its own. */
-    public SourcePosition withTimeBegunAt(long first) {
+    /** The same offsets, for another stage. */
+    public SourcePosition withWatermarks(LongUnaryOperator change) {
         List<SlicePosition> ahead = leads.stream()
-                .map(lead -> new SlicePosition(lead.slice(), lead.offset(), first))
+                .map(lead -> new SlicePosition(lead.slice(), lead.offset(), change.applyAsLong(lead.watermark())))
                 .toList();
         return new SourcePosition(
-                offset, first, ahead, readEnds, List.of(), unreadSinceMillis, loadEnd, pendingTombstones);
+                offset,
+                change.applyAsLong(watermark),
+                ahead,
+                readEnds,
+                List.of(),
+                unreadSinceMillis,
+                loadEnd,
+                pendingTombstones);
     }
 
     /** A slice in order, cut at the bounds of these. */
