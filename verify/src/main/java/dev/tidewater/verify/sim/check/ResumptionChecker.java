@@ -30,8 +30,6 @@ public final class ResumptionChecker {
     private final ExactlyOnceChecker exactlyOnce;
     private final Set<Writer> resumed = new HashSet<>();
 
-    /** The leader also resumes outputs by itself, which excuses nothing. */
-
     /** The leader's own resumptions can come right behind those of an order, so these are counted by what the operator was told. */
     private long orderedResumptions;
 
