@@ -21,3 +21,18 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Seen in runs on separate machines**
 - With eight S3 servers, the five workers of a restore all read from one or two of them at a time, and their copy took three times as long as with ten servers. It happened in both fleets of that size.
 - After a restart of 330 workers, the first leading controller lost its place within 15 s.
+
+## Since d85756c7
+- A clock that is set back after a failed dial may stop `Connection.dialAndSend` from dialling again, since Kafka's backoff is given the wall clock.
+- After a clock is set back, `SavepointScheduler.expire` may delete newer savepoints and keep older ones.
+- A controller's clock that jumps past a schedule's entry may replace a size that was set by hand. A `rescale` to the present size does not count as setting it.
+- `reset-input --to latest` still goes by the high watermark, as in [PC2](bug-PC2-latest-splits-a-transaction.md).
+- A rejected Kafka login may count as "the topic is gone" in `JournalWatch`, `OutputMark` and `LostTails`.
+- Late records of one instant from two partitions may be reordered behind `joinAsOf`, as in [TM1](bug-TM1-marks-reorder-an-instant.md). After a growth, a record there that is on time may overtake its key's late one.
+- [TP2](bug-TP2-timers-left-in-a-join.md) may return if the timers are dropped in one change and the join comes in the next.
+- `GraphDiff.staleRows` ignores a table's intermediate stage that is replaced.
+- An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.
+- Deleting a savepoint deletes its note of `copy-unread`, which an import of it may still need.
+- A broadcast table's index that forgets deleted keys also drops their `broadcast-row-lingers` warnings.
+- A dry call takes a pending schema for acceptance.
+- `Admissions.freeJournal` picks the lowest free partition even if that is offline.

@@ -16,6 +16,8 @@ import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
+import dev.tidewater.engine.storage.schema.GraphDiff;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -192,6 +194,52 @@ class ClosingCutTest {
         job.await("the last bill", () -> job.bills.contains("501"));
 
         assertThat(job.bills).containsExactly("500", "501");
+    }
+
+    @Test
+    void aJoinIsDroppedBesideOneWhoseTableComesFromTheSameStream() {
+        StagedChange job = start(besideASelfJoin(true));
+
+        job.offer(besideASelfJoin(false), List.of("plans", "priced"), InputStarts.NONE, NEW_WORKERS);
+
+        assertOneBillEach(job);
+    }
+
+    @Test
+    void aJoinAsOfBecomesAPlainJoinOnlyUnderANewName() {
+        JobSchema running = JobSchema.of(windowBehind(true), List.of());
+
+        assertThat(new GraphDiff(running, windowBehind(false), Map.of()).obstacle(List.of("priced:timers")))
+                .get()
+                .asString()
+                .contains("would keep every later window open");
+    }
+
+    private static Job besideASelfJoin(boolean prices) {
+        return job(pipeline -> {
+            Optional<Table<String, String>> plans =
+                    prices ? Optional.of(pipeline.table(reading("plans"))) : Optional.empty();
+            Flow<String, String> all = pipeline.from(reading("uses"));
+            priced("self", all, all.byKey(Codecs.STRING).asTable())
+                    .filter(_ -> false)
+                    .to(StagedChange.BILLS);
+            return plans.map(table -> priced("priced", all, table)).orElse(all);
+        });
+    }
+
+    private static Job windowBehind(boolean isAsOf) {
+        EventTime<String> time = EventTime.<String>ofRecords(Duration.ZERO).lateTo("late");
+        return job(pipeline -> {
+            Table<String, String> plans = pipeline.table(reading("plans").eventTime(time));
+            Flow<String, String> all = pipeline.from(reading("uses").eventTime(time));
+            Flow<String, String> joined = isAsOf
+                    ? all.byKey(Codecs.STRING).joinAsOf("priced", plans, (use, _) -> use)
+                    : priced("priced", all, plans);
+            return joined.keyBy(use -> use, Codecs.STRING, Codecs.STRING)
+                    .window(Windows.tumbling(Duration.ofSeconds(1)))
+                    .aggregate("counted", Aggregate.count())
+                    .map(String::valueOf);
+        });
     }
 
     private StagedChange start(Job first) {

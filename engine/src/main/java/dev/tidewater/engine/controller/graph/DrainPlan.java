@@ -46,6 +46,10 @@ final class DrainPlan {
                 unfinished.put(stage, lookup.sides());
             }
         }
+        unfinished
+                .values()
+                .removeIf(sides -> running.stream()
+                        .anyMatch(stage -> feeds(stage, sides.stream()) && feeds(stage, sides.table())));
         while (!running.isEmpty()) {
             steps.add(stop(chooseNext()));
         }

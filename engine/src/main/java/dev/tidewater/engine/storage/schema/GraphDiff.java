@@ -120,7 +120,23 @@ public final class GraphDiff {
         String name = stage.name();
         return (isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name))
                 .or(() -> missingRows(stage))
-                .or(() -> unlistedTimers(stage));
+                .or(() -> unlistedTimers(stage))
+                .or(() -> timersInAJoin(stage));
+    }
+
+    /** A join's stage fires no timer in event time, and takes each for a reason to hold its watermark back from later stages. */
+    private Optional<String> timersInAJoin(Stage<?, ?> stage) {
+        String name = stage.name();
+        boolean wouldStall = stage.tableLookup() != null
+                && before.hasTimersIn(name)
+                && HeldRecords.plainJoinsOf(before.stageNamed(name).orElseThrow())
+                        .isEmpty()
+                && Wiring.of(name, after).hasEventTime()
+                && after.stageNames().stream()
+                        .anyMatch(other -> Wiring.upstreamOf(other, after).contains(name));
+        return Optional.of(
+                        "would become a join, and the timers that it has set would keep every later window open. Give the join a new name")
+                .filter(_ -> wouldStall);
     }
 
     /** Timers are stored by their times, so an erasure finds only those that were listed under their key when they were set. */

@@ -69,7 +69,7 @@ public final class HeldRecords {
         return "--drop " + Vouching.forShell(stage + HELD);
     }
 
-    private static List<String> plainJoinsOf(StageSchema stage) {
+    static List<String> plainJoinsOf(StageSchema stage) {
         return rowsOf(stage).stream()
                 .map(row -> row.substring(0, row.length() - ROW.length()))
                 .filter(join -> !statesOf(stage).contains(join + WAITING))
