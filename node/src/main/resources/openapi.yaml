@@ -225,6 +225,20 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}
+  /v1/believe-time:
+    post:
+      operationId: believeTime
+      summary: Says that a leap in event time is right, and that the older events after it are late.
+      description: Name the record as the status does. With `always`, its stage never asks again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/BelieveTime"}
+            example: {stage: metering, topic: events, partition: 3, offset: 1041, confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/accept-loss:
     post:
       operationId: acceptLoss
@@ -292,6 +306,20 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/ReplaceJournal"}
             example: {confirm: true}
+      responses:
+        "200": {$ref: "#/components/responses/Remedy"}
+        "409": {$ref: "#/components/responses/Refused"}
+  /v1/order-join:
+    post:
+      operationId: orderJoin
+      summary: Says which row a join gives an event where timestamps and the order of arrival disagree.
+      description: Give `stamps` or `arrival` for `by`. It holds from then on, and may be given before the join asks.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/OrderJoin"}
+            example: {stage: priced, by: stamps, confirm: true}
       responses:
         "200": {$ref: "#/components/responses/Remedy"}
         "409": {$ref: "#/components/responses/Refused"}

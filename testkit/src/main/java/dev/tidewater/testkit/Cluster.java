@@ -18,6 +18,8 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.MetricChanges;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Verdict;
@@ -26,6 +28,7 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.worker.OpenResources;
 import dev.tidewater.engine.worker.Worker;
@@ -124,6 +127,15 @@ final class Cluster {
                 .client();
         this.worker = startWorker();
         command(new Command.Rescale(1));
+        job.stages().stream().filter(stage -> stage.tableLookup() != null).forEach(join -> orderByArrival(join.name()));
+    }
+
+    private void orderByArrival(String stage) {
+        Remedy order = new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL);
+        RemedyAnswer answer = ask((asked, then) -> asked.remedy(order, true, then));
+        if (answer.kind() != RemedyAnswer.Kind.APPLIED) {
+            throw new AssertionError(order + " was refused: " + answer);
+        }
     }
 
     void abandonState(String name) {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.memory.MemoryLog;
 import dev.tidewater.engine.protocol.Topics;
@@ -58,6 +59,16 @@ final class WatchedLog extends MemoryLog {
             }
         }
         super.append(partition, record, then);
+    }
+
+    /** A test's timestamps count as the broker's, so that a join believes them in a backlog. */
+    @Override
+    public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        super.read(
+                partition,
+                offset,
+                maxBytes,
+                result -> then.accept(result.map(records -> records.stampedByBroker(true))));
     }
 
     @Override

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.Controller;
+import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Network;
@@ -16,6 +18,7 @@ import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryLog;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
@@ -32,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -66,6 +70,7 @@ final class Nodes {
         TopicId controlLog = new TopicId(random.nextLong(), 1);
 
         Settings settings = Settings.DEFAULTS;
+        ControllerLevels levels = ControllerLevels.UNPINNED;
         Tasks tasks = loop;
 
         /** While it is set, appends to the journal are neither written nor answered. */
@@ -113,7 +118,16 @@ final class Nodes {
         }
 
         Controller controller(String address) {
-            return Controller.start(portsAt(address), settings, name, job, controllers);
+            return Controller.start(
+                    portsAt(address),
+                    settings,
+                    name,
+                    job,
+                    controllers,
+                    Optional.empty(),
+                    Scaling.MANUAL,
+                    Site.UNNAMED,
+                    levels);
         }
 
         Worker worker(String address) {

@@ -4,6 +4,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SkippedTimer;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,9 +37,20 @@ interface Operator<K, V> extends Sink<K, V> {
         return Optional.empty();
     }
 
-    /** See {@link dev.tidewater.api.TimerFunction#successorOf}. */
+    /** See {@link dev.tidewater.api.TimerFunction#successorOf}. One that needs its state to go on answers with a {@link SkippedTimer}. */
     default Optional<Timer> successorOf(Timer skipped) {
         return Optional.empty();
+    }
+
+    /** Gives up the one record or result that a skip of one of its timers stands for. */
+    default void onSkipped(K key, SkippedTimer skip, Context context) {
+        SkippedTimer.giveUp(null, context);
+        carryOnWithout(skip.original(), context);
+    }
+
+    /** Does what later results need of a timer that was skipped, and runs none of the job's functions. */
+    default void carryOnWithout(Timer skipped, Context context) {
+        successorOf(skipped).ifPresent(context.timers()::set);
     }
 
     default void onTimer(K key, Timer timer, Context context) {

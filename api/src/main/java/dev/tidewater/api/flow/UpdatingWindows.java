@@ -7,7 +7,9 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -24,15 +26,39 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     static final long NEVER = -1;
     static final long AT_ONCE = 0;
 
+    /** If the cell has noted such a timer, its tag ends with a slash and the number of results that the window had given. */
     private static final char REPORT = 'e';
+
     private static final char CLOSE = 'c';
     private static final char DELETE = 'd';
 
     /**
      * @param reported the last result's value, if the window has changed since
      * @param isReported whether the last result had this value
+     * @param revision the last result's, with its bits inverted if the timer of the next is known to be set. Exports name these
+     *     components, and an import wants exactly those, so there can be no other
      */
-    private record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {}
+    private record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {
+        Cell<A> withoutResult(WindowUpdate.Kind skipped) {
+            return new Cell<>(value, reported, isReported, skipped != WindowUpdate.Kind.EARLY, results());
+        }
+
+        long results() {
+            return hasTimer() ? ~revision : revision;
+        }
+
+        boolean hasTimer() {
+            return revision < 0;
+        }
+
+        Cell<A> withTimer() {
+            return new Cell<>(value, reported, isReported, isClosed, ~results());
+        }
+    }
+
+    private interface Reporter<A> {
+        void report(long window, Cell<A> cell, WindowUpdate.Kind kind);
+    }
 
     private final MapSpec<Long, Cell<A>> byNumber;
     private final String tagStart;
@@ -82,19 +108,35 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
 
     @Override
     public void onTimer(K key, Timer timer, Context context) {
+        fire(timer, (window, cell, kind) -> report(key, window, cell, kind, context), context);
+    }
+
+    @Override
+    public Optional<Timer> successorOf(Timer skipped) {
+        return Optional.of(SkippedTimer.inPlaceOf(skipped).toTimer());
+    }
+
+    /** The window's next result follows the last that was given, in its revision and its previous value. */
+    @Override
+    public void carryOnWithout(Timer skipped, Context context) {
+        fire(skipped, (window, cell, kind) -> context.state(byNumber).put(window, cell.withoutResult(kind)), context);
+    }
+
+    private void fire(Timer timer, Reporter<A> reporter, Context context) {
         if (!timer.tag().startsWith(tagStart)) {
             // It was set by another kind of operator with this name, which an upgrade has removed.
             return;
         }
         char purpose = timer.tag().charAt(tagStart.length());
-        long window = Long.parseLong(timer.tag().substring(tagStart.length() + 1));
+        String[] numbers = timer.tag().substring(tagStart.length() + 1).split("/", -1);
+        long window = Long.parseLong(numbers[0]);
         Cell<A> cell = context.state(byNumber).get(window);
-        if (cell == null) {
+        if (cell == null || (numbers.length > 1 && Long.parseLong(numbers[1]) != cell.results())) {
             return;
         }
         if (purpose == REPORT) {
-            if (!cell.isReported()) {
-                report(key, window, cell, WindowUpdate.Kind.EARLY, context);
+            if (!cell.isReported() && !cell.isClosed()) {
+                reporter.report(window, cell, WindowUpdate.Kind.EARLY);
             }
         } else if (timer.atMillis() < dueMillis(purpose, window)) {
             // The time zone's rules have changed since the timer was set.
@@ -102,7 +144,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         } else if (purpose == DELETE) {
             context.state(byNumber).remove(window);
         } else if (!cell.isClosed()) {
-            close(key, window, cell, context);
+            close(window, cell, reporter, context);
         }
     }
 
@@ -128,15 +170,24 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
                     context);
             return;
         }
-        cells.put(window, after);
-        if (earlyMillis != NEVER && (before == null || before.isReported())) {
-            long dueMillis = context.timers().nowMillis() + earlyMillis;
-            context.timers().set(Timer.inProcessingTime(dueMillis).tagged(tagStart + REPORT + window));
-        }
+        boolean isFirstChange = before == null || before.isReported();
+        boolean needsTimer = earlyMillis != NEVER && !after.hasTimer();
+        cells.put(window, needsTimer ? awaitReport(window, after, isFirstChange, context) : after);
     }
 
-    private void close(K key, long window, Cell<A> cell, Context context) {
-        report(key, window, cell, WindowUpdate.Kind.CLOSED, context);
+    /** An earlier change has set no timer if the code had no early results then, and a skip may have deleted the one that it set. */
+    private Cell<A> awaitReport(long window, Cell<A> cell, boolean isFirstChange, Context context) {
+        boolean isNoted = StoredFormats.notesEarlyTimers(context);
+        if (isNoted || isFirstChange) {
+            String tag = tagStart + REPORT + window + (isNoted ? "/" + cell.results() : "");
+            long dueMillis = context.timers().nowMillis() + earlyMillis;
+            context.timers().set(Timer.inProcessingTime(dueMillis).tagged(tag));
+        }
+        return isNoted ? cell.withTimer() : cell;
+    }
+
+    private void close(long window, Cell<A> cell, Reporter<A> reporter, Context context) {
+        reporter.report(window, cell, WindowUpdate.Kind.CLOSED);
         if (latenessMillis == 0) {
             context.state(byNumber).remove(window);
         } else {
@@ -145,7 +196,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     }
 
     private void report(K key, long window, Cell<A> cell, WindowUpdate.Kind kind, Context context) {
-        long revision = cell.revision() + 1;
+        long revision = cell.results() + 1;
         Optional<A> previous = Optional.ofNullable(cell.isReported() ? copyOf(cell.value()) : cell.reported());
         // Later operators may change what they are given.
         A value = copyOf(cell.value());

@@ -13,6 +13,12 @@ public enum Feature {
     /** Records between stages carry how far their senders have read, so that a join takes its inputs in the order of time. */
     ALIGNED_JOINS(1),
 
+    /**
+     * Those records say who stamped them, a join's earlier rows say when their changes arrived, and the control log holds what each
+     * join is to go by. An older build would misread the first two.
+     */
+    JOIN_ORDERS(2),
+
     /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
     SOURCE_MARKS(2),
 
@@ -44,6 +50,9 @@ public enum Feature {
 
     /** The control log holds an operator's verdict on a schema id that the job does not know. */
     SCHEMA_VERDICTS(1),
+
+    /** The control log holds the word that a leap in event time is right. */
+    BELIEVED_TIMES(2),
 
     /** Workers compress journals and outputs with zstd, which an older node cannot read unless it can load a native library. */
     ZSTD(1),
@@ -83,6 +92,12 @@ public enum Feature {
 
     /** An earlier owner says when its own events are late, so that its files are taken from the store. */
     BUSY_SOURCES(1),
+
+    /** A window's cell says whether the timer of its next early result is set. An older build would misread its revision. */
+    NOTED_EARLY_TIMERS(2),
+
+    /** A skipped timer of an operator is replaced by one that gives up a single record or result. An older build would ignore it. */
+    EXACT_SKIPS(2),
 
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.schema.SchemaSelector;
 import dev.tidewater.engine.wire.Case;
 import dev.tidewater.engine.wire.Field;
@@ -34,6 +35,18 @@ public sealed interface Remedy {
     /** Lets the code that {@linkplain HungCall hung} on a record or timer be run on it again. */
     @Case(21)
     record RetryRecord(@Field(1) CallSite site) implements Remedy {}
+
+    /**
+     * Lets a record move the watermark, although its time leaps and the records that follow it go back.
+     *
+     * @param always whether that goes for every record of its stage
+     */
+    @Case(160)
+    record BelieveTime(@Field(1) CallSite site, @Field(2) boolean always) implements Remedy {
+        public boolean covers(CallSite other) {
+            return always ? site.stage().equals(other.stage()) : site.equals(other);
+        }
+    }
 
     /** Makes the leading controller's store the job's, although it has no marker or an old one. */
     @Case(10)
@@ -110,6 +123,15 @@ public sealed interface Remedy {
             @Field(820) Optional<Integer> countUsedByAll) implements Remedy {
         public FollowInput(String stage, List<Integer> counts) {
             this(stage, counts, Optional.empty());
+        }
+    }
+
+    /** Says which row a stage's join gives an event from now on, where timestamps and arrival disagree. */
+    @Case(170)
+    record OrderJoin(@Field(1) String stage, @Field(2) JoinOrder order) implements Remedy {
+        /** As an operator types it. */
+        public String command() {
+            return "tidewater order-join --stage " + CallSite.quoted(stage) + " --by " + order.word();
         }
     }
 

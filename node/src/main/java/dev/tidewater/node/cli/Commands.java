@@ -51,7 +51,9 @@ public final class Commands {
             "repartition",
             "skip-record",
             "retry-record",
+            "believe-time",
             "reject-schema",
+            "order-join",
             "worker-gone",
             "accept-loss",
             "accept-store",
@@ -148,7 +150,9 @@ public final class Commands {
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();
             case "retry-record" -> new RetryRecordCommand();
+            case "believe-time" -> new BelieveTimeCommand();
             case "reject-schema" -> new RejectSchemaCommand();
+            case "order-join" -> new OrderJoinCommand();
             case "worker-gone" -> new WorkerGoneCommand();
             case "accept-loss" -> new AcceptLossCommand();
             case "raise-feature-level" -> new RaiseFeatureLevelCommand();

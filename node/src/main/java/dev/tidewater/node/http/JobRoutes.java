@@ -17,9 +17,11 @@ import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
+import dev.tidewater.node.document.BelieveTime;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.FollowInput;
 import dev.tidewater.node.document.KeyPath;
+import dev.tidewater.node.document.OrderJoin;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;
@@ -60,7 +62,9 @@ final class JobRoutes {
                 Route.get(READY, OPEN, _ -> readiness()),
                 Route.post(SkipRecord.PATH, OPERATE, request -> remedy(request.bodyAs(SkipRecord.class))),
                 Route.post(RetryRecord.PATH, OPERATE, request -> remedy(request.bodyAs(RetryRecord.class))),
+                Route.post(BelieveTime.PATH, OPERATE, request -> remedy(request.bodyAs(BelieveTime.class))),
                 Route.post(RejectSchema.PATH, OPERATE, request -> remedy(request.bodyAs(RejectSchema.class))),
+                Route.post(OrderJoin.PATH, OPERATE, request -> remedy(request.bodyAs(OrderJoin.class))),
                 Route.post(AcceptLoss.PATH, OPERATE, request -> remedy(request.bodyAs(AcceptLoss.class))),
                 Route.post(RaiseFeatureLevel.PATH, OPERATE, request -> remedy(request.bodyAs(RaiseFeatureLevel.class))),
                 Route.post(WorkerGone.PATH, OPERATE, request -> remedy(request.bodyAs(WorkerGone.class))),

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.node.console.Scene;
 import dev.tidewater.node.document.AcceptLoss;
 import dev.tidewater.node.document.AcceptStore;
+import dev.tidewater.node.document.BelieveTime;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.FollowInput;
+import dev.tidewater.node.document.OrderJoin;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RaiseFeatureLevel;
@@ -46,6 +48,7 @@ public final class OpenApi {
             Preview.class,
             RaiseFeatureLevel.class,
             RejectSchema.class,
+            OrderJoin.class,
             RemedyResult.class,
             Repartition.class,
             ReplaceJournal.class,
@@ -58,6 +61,7 @@ public final class OpenApi {
             Scene.Trends.class,
             SkipRecord.class,
             RetryRecord.class,
+            BelieveTime.class,
             FollowInput.class,
             ResetInput.class,
             Status.class,

@@ -7,37 +7,27 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.controller.savepoints.Origin;
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Assertions;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a running join waits for, and what it does not. A row is a number, and a result is the row that its event saw, or 0. */
-class JoinWaitsTest extends StagedCounts {
-    static final String ROWS = "rows";
-
+/** What a running join waits for, and what it does not. */
+class JoinWaitsTest extends StagedJoin {
     JoinWaitsTest() {
         super(joining());
-    }
-
-    /** A job's first event ends the load of its table. */
-    @BeforeEach
-    void start() {
-        startOneWorker();
-        produce(INPUT, 0, 0);
-        pass(2);
     }
 
     @Test
@@ -122,6 +112,7 @@ class JoinWaitsTest extends StagedCounts {
 
     @Test
     void aJoinThatKeepsUpShowsARowToTheNextEventHoweverOldItsTimestamp() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
         for (int row = 1; row <= 60; row++) {
             world.timeline().runFor(row * row * MILLIS);
             produce(ROWS, row, 0);
@@ -149,10 +140,6 @@ class JoinWaitsTest extends StagedCounts {
         assertThat(laterResults()).isEqualTo(upTo(60));
     }
 
-    private List<Long> laterResults() {
-        return counts().stream().skip(1).toList();
-    }
-
     private Runnable holdAnEventBetweenTwoRows() {
         Runnable mend = cluster.kafka().takeOffline(ROWS);
         produce(ROWS, 1, 0);
@@ -164,20 +151,10 @@ class JoinWaitsTest extends StagedCounts {
         return mend;
     }
 
-    private void produce(String topic, int value, long ageMillis) {
-        Entry record = new Entry(Codecs.STRING.encode("key"), Codecs.STRING.encode("" + value), List.of());
-        only(topic).produce(List.of(record), world.timeline().wallMillis() - ageMillis, 0);
-    }
-
     static Job joining() {
         Pipeline pipeline = new Pipeline();
-        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
-                .byKey()
-                .join(
-                        "joined",
-                        pipeline.table(Job.reading(ROWS, Codecs.STRING, Codecs.STRING)),
-                        (_, row) -> row.map(Long::parseLong).orElse(0L))
-                .to(COUNTS);
-        return pipeline.job();
+        return withRows(
+                pipeline,
+                pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)).byKey());
     }
 }

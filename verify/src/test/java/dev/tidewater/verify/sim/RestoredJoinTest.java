@@ -3,7 +3,9 @@ package dev.tidewater.verify.sim;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FinishedCopies;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
@@ -70,11 +72,22 @@ class RestoredJoinTest extends StagedRows {
         only(INPUT).trim(1);
         startOneWorker();
         SavepointId saved = saveAndLoseTheJob();
-        lookUp("ann");
+        write(INPUT, "ann", 0, nowMillis() - DAY_MILLIS);
         setRow("ann", 1);
         restore(saved, false);
 
         assertHealthyWith(1L);
+    }
+
+    @Test
+    void aStreamThatHadBeenQuietStillSeesTheRowsOfItsTime() {
+        setRow("ann", 1);
+        startOneWorker();
+        SavepointId saved = saveAndLoseTheJob();
+        sendBacklog();
+        restore(saved, false);
+
+        assertHealthyWith(1L, 2L, 0L);
     }
 
     @Test
@@ -90,6 +103,7 @@ class RestoredJoinTest extends StagedRows {
         restore(saved, false);
         assertBlockedAtAGap();
 
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
         write(INPUT, "ann", 0, beforeTheChangeMillis);
         order(PASS_THE_GAPS);
 

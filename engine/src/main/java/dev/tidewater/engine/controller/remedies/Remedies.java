@@ -27,10 +27,12 @@ public final class Remedies {
     private final LeaderContext context;
     private final ControlState state;
     private final RecordSkipper skipper;
+    private final BelievedTimes beliefs;
     private final HungCalls hungCalls;
     private final OutputResumer resumer;
     private final HarmlessDoubts harmlessDoubts;
     private final PartitionAdopter adopter;
+    private final JoinOrderer joinOrderer;
     private final GoneWorkers goneWorkers;
     private final InputResetter resetter;
     private final InputWatch inputWatch;
@@ -68,9 +70,11 @@ public final class Remedies {
         this.context = context;
         this.state = context.state();
         this.skipper = new RecordSkipper(context, roster, stuck);
+        this.beliefs = new BelievedTimes(context, roster);
         this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
         this.harmlessDoubts = new HarmlessDoubts(context, roster, resumer);
         this.goneWorkers = new GoneWorkers(context, roster);
+        this.joinOrderer = new JoinOrderer(context);
         this.adopter = new PartitionAdopter(context, journalReplacer);
 
         InputResets resets = new InputResets(context, roster, planning);
@@ -93,6 +97,7 @@ public final class Remedies {
 
     public void onReport(Report report) {
         growths.onReport(report);
+        beliefs.onReport(report);
     }
 
     public void tick() {
@@ -102,6 +107,7 @@ public final class Remedies {
         harmlessDoubts.tick();
         hungCalls.tick();
         schemas.tick();
+        beliefs.tick();
         for (AppliedRemedy applied : state.remedies().standing()) {
             if (isSpent(applied)) {
                 context.decisions().decide(new ControlEvent.RemedySpent(applied.nonce()));
@@ -115,13 +121,16 @@ public final class Remedies {
     /** A handler may ask Kafka first, but must judge by the state as it is when it answers. */
     private void assess(Request.ApplyRemedy request, Consumer<Assessment> then) {
         switch (request.remedy()) {
-            case Remedy.SkipRecord skip -> skipper.assess(skip, then);
+            case Remedy.SkipRecord skip ->
+                beliefs.objectionTo(skip).ifPresentOrElse(then, () -> skipper.assess(skip, then));
+            case Remedy.BelieveTime belief -> then.accept(beliefs.assess(belief));
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
             case Remedy.AcceptLoss _ -> then.accept(repeats.assess(lostTails.assess()));
             case Remedy.WorkerGone gone -> then.accept(goneWorkers.assess(gone));
             case Remedy.AcceptStore _ -> storeAcceptor.assess(request.confirmed(), then);
             case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
+            case Remedy.OrderJoin order -> then.accept(joinOrderer.assess(order));
             case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
             case Remedy.RaiseFeatureLevel raise -> then.accept(levels.assess(raise));
             case Remedy.RejectSchema reject -> then.accept(schemas.assess(reject));
@@ -135,13 +144,14 @@ public final class Remedies {
     private boolean isSpent(AppliedRemedy applied) {
         return switch (applied.remedy()) {
             case Remedy.SkipRecord skip -> skipper.isSpent(applied.nonce(), skip);
+            case Remedy.BelieveTime belief -> beliefs.isSpent(belief);
             case Remedy.RetryRecord _ -> true;
             case Remedy.AcceptLoss _ -> true;
             case Remedy.WorkerGone _ -> true;
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.isSuperseded(applied) || journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
-            case Remedy.AdoptPartitions _ -> true;
+            case Remedy.AdoptPartitions _, Remedy.OrderJoin _ -> true;
             case Remedy.RaiseFeatureLevel _ -> true;
             case Remedy.RejectSchema _, Remedy.LiftVerdicts _ -> true;
             case Remedy.ResetInput _, Remedy.FollowInput _ -> true;

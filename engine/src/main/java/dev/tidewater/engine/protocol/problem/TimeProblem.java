@@ -6,5 +6,7 @@ public enum TimeProblem implements ProblemCode {
     FUTURE_RECORD,
     FUTURE_TIMESTAMPS_ALLOWED,
     IDLENESS_UNCONFIRMED,
+    JOIN_ORDER,
     JOIN_WAITING,
+    TIME_LEAP,
 }

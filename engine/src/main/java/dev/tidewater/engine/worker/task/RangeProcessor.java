@@ -1,7 +1,9 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Loop;
@@ -43,8 +45,8 @@ import dev.tidewater.engine.worker.input.PlacementWatch;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
-import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
@@ -408,7 +410,7 @@ public final class RangeProcessor {
                         .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
                         .or(() -> looping.map(LoopingCall::problem))
                         .or(this::joinProblem),
-                blockage.site().or(() -> looping.map(LoopingCall::site)),
+                blockage.site().or(input::questioned).or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
                 input.reading(),
@@ -561,6 +563,7 @@ public final class RangeProcessor {
                         index,
                         input.headRaisesWatermark() ? reason + DeadLetterWriter.RAISED_WATERMARK : reason);
             case Outcome.Failed(UnknownSchemaException unknown) -> onUnknownSchema(unknown, records, index);
+            case Outcome.Failed(JoinOrderException question) -> ask(question, siteOfHead());
             case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
         };
         if (done) {
@@ -609,6 +612,12 @@ public final class RangeProcessor {
         return false;
     }
 
+    private boolean ask(JoinOrderException question, CallSite site) {
+        window.onBlocked();
+        blockage.block(site, question.problemAt(site), null);
+        return false;
+    }
+
     private boolean onMisplaced(InputBatch batch, int index) {
         Optional<Problem> objection = MissedCounts.objectionToRejecting(
                 workshop.inputs().layout(),
@@ -642,6 +651,9 @@ public final class RangeProcessor {
         }
         switch (window.fire(key, due.get(), nowMillis)) {
             case Outcome.Done _, Outcome.Late _ -> {
+                if (!keepsWhatWasGivenUp(due.get())) {
+                    return block(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
+                }
                 // First, since the call may have set the same timer again.
                 own.onFired(key, due.get());
                 accept(key, due.get());
@@ -653,7 +665,7 @@ public final class RangeProcessor {
                 Optional<JoinState.HeldEvent> held = window.headCall().releasedEvent();
                 boolean isSetAside = held.isPresent()
                         ? rejectsAtHome().add(key.bytes(), held.get(), reason)
-                        : rejectsAtHome().add(due.get(), home.position(), reason);
+                        : rejectsAtHome().add(due.get(), null, home.position(), reason);
                 if (!isSetAside) {
                     return block(
                             siteOf(due.get()),
@@ -667,7 +679,15 @@ public final class RangeProcessor {
             when unknown.isPending() -> {
                 return awaitSchema(unknown, siteOf(due.get()));
             }
+            case Outcome.Failed(JoinOrderException question) -> {
+                return ask(question, siteOf(due.get()));
+            }
             case Outcome.Failed(Throwable error) -> {
+                Optional<Timer> found = TimerSuccessor.afterSearch(timer, homeStage());
+                if (found.isPresent()) {
+                    replace(key, due.get(), found);
+                    return true;
+                }
                 return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
             }
         }
@@ -682,20 +702,43 @@ public final class RangeProcessor {
         if (skip.isEmpty()) {
             return blockOnHang(site);
         }
-        Optional<JoinTimer> ofJoin = JoinTimer.of(due.timer());
-        if (skip.get().deadLetter() && ofJoin.isEmpty() && !rejectsAtHome().add(due, home.position(), Skips.REASON)) {
+        TimerSuccessor successor =
+                TimerSuccessor.of(due.timer(), homeStage(), skip.get().deadLetter());
+        Optional<String> lack = successor.lackOfLevel(workshop.facilities().features());
+        if (lack.isPresent()) {
+            return block(site, lack.get(), null);
+        }
+        if (skip.get().deadLetter()
+                && !successor.writesDeadLetter()
+                && !rejectsAtHome().add(due, null, home.position(), Skips.REASON)) {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
+        replace(key, due, successor.timer());
+        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
+        return true;
+    }
+
+    private Stage<?, ?> homeStage() {
+        return workshop.stages().of(sealed.range().partition()).stage();
+    }
+
+    private void replace(CachedKey key, KeyedTimer due, Optional<Timer> successor) {
         window.skip(due);
         RangeTimers own = Objects.requireNonNull(timers);
         own.onFired(key, due);
-        Optional.ofNullable(
-                        workshop.stages().of(sealed.range().partition()).stage().onTimer())
-                .flatMap(function -> function.successorOf(due.timer()))
-                .or(() -> ofJoin.map(timer -> timer.afterSkip(skip.get().deadLetter())))
-                .ifPresent(next -> own.write(key, next, true, Optional.empty()));
-        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
-        return true;
+        successor.ifPresent(next -> own.write(key, next, true, Optional.empty()));
+    }
+
+    /** Writes the dead letter that a skip has asked the head's call for, if any. Returns false if no topic takes it. */
+    private boolean keepsWhatWasGivenUp(KeyedTimer due) {
+        JobCall<?, ?> call = window.headCall();
+        return !call.hasGivenUp()
+                || SkippedTimer.of(due.timer())
+                        .filter(SkippedTimer::deadLetter)
+                        .map(skip -> new KeyedTimer(due.key(), skip.original()))
+                        .map(skipped ->
+                                rejectsAtHome().add(skipped, call.givenUpValue(), home.position(), Skips.REASON))
+                        .orElse(true);
     }
 
     /** The head's records, less those that the draft holds back to combine them. */
