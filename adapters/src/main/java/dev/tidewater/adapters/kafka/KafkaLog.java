@@ -203,6 +203,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public Duration reconnectTime() {
+        return KAFKA_RECONNECT_TIME;
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         io.submit(() -> offsets.idleExtent(partition, partitions, io.onLoop(then)));
     }

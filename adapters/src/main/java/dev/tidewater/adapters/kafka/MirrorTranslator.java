@@ -119,12 +119,20 @@ public final class MirrorTranslator implements AutoCloseable {
             }
             if (read.offset() == last.get().offset()) {
                 requireAsManyTwins(read, copy);
-                if (read.offset() + 1 < offset) {
+                if (read.offset() + 1 < offset || followsAGap(read)) {
                     requireSameSuccessor(read, copy, offset);
                 }
                 return copy.offset() + 1;
             }
         }
+    }
+
+    /** Such a record may be what compaction has left of several equal ones, with others between them. */
+    private boolean followsAGap(ConsumerRecord<byte[], byte[]> read) throws IOException {
+        long afterPrevious = original.lastBefore(read.offset())
+                .map(previous -> previous.offset() + 1)
+                .orElse(original.start());
+        return afterPrevious < read.offset();
     }
 
     /** Nothing before the offset is left to compare. The mirror may have kept older records, and those have been read. */

@@ -103,6 +103,9 @@ class GivenOffsetsIT {
                     .hasMessageContaining("Compaction");
             assertThatThrownBy(() -> translator.translate(original, topicOf("aab"), 0, 1))
                     .hasMessageContaining("different numbers of records");
+            assertThat(translator.translate(original, faithful, 0, 3)).isEqualTo(2);
+            assertThatThrownBy(() -> translator.translate(original, topicOf("abx"), 0, 3))
+                    .hasMessageContaining("Compaction");
 
             kafka.admin
                     .deleteRecords(Map.of(new TopicPartition(original, 0), RecordsToDelete.beforeOffset(1)))

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
  * The rules in {@link Log} hold for every call.
  */
 public interface InputLog {
+    /** See {@link #reconnectTime}. */
+    Duration KAFKA_RECONNECT_TIME = Duration.ofSeconds(45);
+
     /**
      * Like {@link JournalLog#read}, but it fails with {@link Result.Fault#TRUNCATED} unless the partition still has a leader epoch, and that epoch does
      * not end before the offset. No read passes batches of two epochs. It is for a worker's input, so the limit is hard: if
@@ -39,17 +42,13 @@ public interface InputLog {
      * How long others' senders may need to come back after an outage. By default a Java producer waits 30 s for a silent broker's answer, up
      * to 12 s for a new connection to it, and a second before it tries the next.
      */
-    default Duration reconnectTime() {
-        return Duration.ofSeconds(45);
-    }
+    Duration reconnectTime();
 
     /** The end that {@link JournalLog#extent} would find, for callers that ask in every round. The calls of one step share their requests. */
     void confirmEnd(Partition partition, Consumer<Result<Long>> then);
 
     /** How far a reader can come just now. That is the end, or where the first transaction begins that is still open. */
-    default void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
-        confirmEnd(partition, then);
-    }
+    void findStableEnd(Partition partition, Consumer<Result<Long>> then);
 
     /** For at least how many milliseconds the writes that a topic's leaders hold now wait for followers. It fails if that is over a second. */
     void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then);

@@ -268,6 +268,11 @@ public class MemoryLog implements Log {
     }
 
     @Override
+    public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+        confirmEnd(partition, then);
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         extent(partition, then);
     }

@@ -24,6 +24,11 @@ public final class GraphDiff {
 
     private static final Pattern SIDES = Pattern.compile("\\[(.*?)] with \\[(.*?)]");
 
+    private static final String BY_IMPORT =
+            ". To keep its state and timers, stop at a savepoint and export it. Import that with the new code,"
+                    + " a file of its offsets, and the lowest watermark of its ranges as --watermark. Then start a new job from the import with"
+                    + " --allow-repeats; nothing repeats after a stop";
+
     /** The groups of {@link #SIDES}. A join's table is on the right. */
     private static final int LEFT = 1;
 
@@ -145,11 +150,11 @@ public final class GraphDiff {
                 .filter(timers -> stage.erasesFunctionsTimers()
                         && before.hasTimersIn(stage.name())
                         && !before.declares(stage.name(), timers.list().name()))
-                .map(
-                        _ ->
-                                "would gain erasedBy(...), and an erasure would miss the timers that its function has set so far."
-                                        + " To keep its state and timers, stop at a savepoint and export it. Import that with the new code and a file of its offsets,"
-                                        + " and start a new job from the import with --allow-repeats; nothing repeats after a stop. Or give the function a new name to start it empty");
+                .map(timers ->
+                        "would gain erasedBy(...), and an erasure would miss the timers that its function has set so far."
+                                + " Give the function a new name to start it empty"
+                                // An import cannot convert the records that inTimeOrder() holds.
+                                + (before.declares(stage.name(), timers.operator() + "waiting") ? "" : BY_IMPORT));
     }
 
     private Optional<String> obstacleInKept(String stage) {

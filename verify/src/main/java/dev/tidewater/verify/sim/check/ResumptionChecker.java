@@ -47,6 +47,9 @@ public final class ResumptionChecker {
                     .results()
                     .mapToLong(line -> line.group(1) == null ? 1 : Long.parseLong(line.group(1)))
                     .sum();
+            if (orderedResumptions == 0) {
+                throw new Violation("P1", "the operator was not told whom " + remedy + " resumes");
+            }
         } else if (!(event instanceof ControlEvent.OutputResumed(Term _, Resumption resumption))) {
             orderedResumptions = 0;
         } else if (orderedResumptions > 0) {

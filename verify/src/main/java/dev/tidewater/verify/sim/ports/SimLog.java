@@ -206,6 +206,16 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public Duration reconnectTime() {
+        return KAFKA_RECONNECT_TIME;
+    }
+
+    @Override
+    public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+        confirmEnd(partition, then);
+    }
+
+    @Override
     public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
         callConfirmed(
                 partition,
