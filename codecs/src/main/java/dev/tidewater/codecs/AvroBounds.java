@@ -17,18 +17,20 @@ final class AvroBounds {
     private final BinaryDecoder in;
     private final int length;
     private final HeapBudget heap;
+    private final AvroDefaults defaults;
     private long itemsLeft;
 
-    private AvroBounds(BinaryDecoder in, int length, HeapBudget heap) {
+    private AvroBounds(BinaryDecoder in, int length, HeapBudget heap, AvroDefaults defaults) {
+        this.defaults = defaults;
         this.heap = heap;
         this.in = in;
         this.length = length;
         this.itemsLeft = (long) length + SPARE_ITEMS;
     }
 
-    static void check(Schema schema, byte[] bytes, int offset, int length, HeapBudget heap) throws IOException {
+    static void check(AvroDefaults defaults, byte[] bytes, int offset, int length, HeapBudget heap) throws IOException {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
-        new AvroBounds(in, length, heap).walk(schema, 0);
+        new AvroBounds(in, length, heap, defaults).walk(defaults.written(), 0);
         if (!in.isEnd()) {
             throw new IOException("stray bytes follow the value");
         }
@@ -49,6 +51,7 @@ final class AvroBounds {
             case STRING, BYTES -> skipSized();
             case UNION -> walk(schema.getTypes().get(in.readIndex()), depth);
             case RECORD -> {
+                heap.charge(defaults.heapBytesIn(schema));
                 for (Schema.Field field : schema.getFields()) {
                     walk(field.schema(), depth + 1);
                 }

@@ -2,6 +2,7 @@ package dev.tidewater.codecs;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.DatumWriter;
+import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.specific.SpecificData;
@@ -33,7 +35,7 @@ import org.apache.avro.util.ClassSecurityValidator;
  * {@link #registered} puts a header in front that names it, which is what lets a schema change.
  */
 public final class AvroCodec<T> implements Codec<T> {
-    private record Version<T>(Schema schema, DatumReader<T> reader) {}
+    private record Version<T>(Schema schema, DatumReader<T> reader, AvroDefaults defaults, boolean isOwn) {}
 
     private final GenericData model;
     private final Schema schema;
@@ -178,7 +180,12 @@ public final class AvroCodec<T> implements Codec<T> {
         }
         byte[] bytes = out.toByteArray();
         try {
-            AvroBounds.check(schema, bytes, header.length, bytes.length - header.length, HeapBudget.unlimited());
+            AvroBounds.check(
+                    AvroDefaults.none(schema),
+                    bytes,
+                    header.length,
+                    bytes.length - header.length,
+                    HeapBudget.unlimited());
         } catch (IOException e) {
             throw bad("it could not be read again, since " + e.getMessage());
         }
@@ -232,13 +239,17 @@ public final class AvroCodec<T> implements Codec<T> {
 
     private T decode(Version<T> version, byte[] bytes, int headerEnd, int bodyLength, HeapBudget heap) {
         try {
-            AvroBounds.check(version.schema(), bytes, headerEnd, bodyLength, heap);
+            AvroBounds.check(version.defaults(), bytes, headerEnd, bodyLength, heap);
         } catch (IOException | RuntimeException e) {
             throw bad(e.toString());
         }
         try {
-            T value =
-                    version.reader().read(null, DecoderFactory.get().binaryDecoder(bytes, headerEnd, bodyLength, null));
+            // Where Avro knows how many bytes are left, it expects some even for the defaults in an array's items.
+            Decoder in = version.isOwn()
+                    ? DecoderFactory.get().binaryDecoder(bytes, headerEnd, bodyLength, null)
+                    : DecoderFactory.get()
+                            .directBinaryDecoder(new ByteArrayInputStream(bytes, headerEnd, bodyLength), null);
+            T value = version.reader().read(null, in);
             return AvroStrings.inDecoded(schema, value);
         } catch (SecurityException e) {
             // Avro does not trust a class that the schema names, which is no fault of this record.
@@ -278,7 +289,12 @@ public final class AvroCodec<T> implements Codec<T> {
 
     @SuppressWarnings("unchecked")
     private Version<T> versionOf(Schema written) {
-        return new Version<T>(written, model.createDatumReader(written, schema));
+        boolean isOwn = written.equals(schema);
+        return new Version<T>(
+                written,
+                model.createDatumReader(written, schema),
+                isOwn ? AvroDefaults.none(written) : AvroDefaults.of(written, schema, model),
+                isOwn);
     }
 
     @SuppressWarnings("unchecked")

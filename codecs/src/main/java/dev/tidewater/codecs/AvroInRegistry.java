@@ -1,7 +1,9 @@
 package dev.tidewater.codecs;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.Codec;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.avro.AvroRuntimeException;
@@ -52,12 +54,22 @@ record AvroInRegistry<T>(AvroCodec<T> bare, Schema own) implements RegistryForma
     }
 
     /** Of two versions of one reference, Confluent's clients write with the first that they meet, depth first. */
-    private static Schema parse(SchemaText text, Schema.Parser parser, Set<String> parsed) {
+    private static Schema parse(SchemaText text, Schema.Parser parser, Set<List<String>> parsed) {
         for (SchemaText reference : text.references()) {
-            if (parsed.add(reference.name())) {
+            if (parsed.add(identityOf(reference))) {
                 parse(reference, parser, parsed);
             }
         }
         return parser.parse(text.text());
+    }
+
+    /** Its label, which two types may share, and the full name of the first type that it defines. */
+    private static List<String> identityOf(SchemaText reference) {
+        JsonNode json = SchemaRemarks.removedFrom(reference.text());
+        JsonNode type = json.isArray() ? json.path(0) : json;
+        String name = type.path("name").asText();
+        return List.of(
+                reference.name(),
+                name.contains(".") ? name : type.path("namespace").asText() + "." + name);
     }
 }

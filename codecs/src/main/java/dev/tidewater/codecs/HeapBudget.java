@@ -14,10 +14,11 @@ final class HeapBudget {
 
     private static final long MOST_BYTES = 256L << 20;
 
-    private long bytesLeft;
+    private final long limit;
+    private long charged;
 
     private HeapBudget(long bytes) {
-        this.bytesLeft = bytes;
+        this.limit = bytes;
     }
 
     static HeapBudget ofAnInput() {
@@ -29,9 +30,13 @@ final class HeapBudget {
         return new HeapBudget(Long.MAX_VALUE);
     }
 
-    void charge(int bytes) throws IOException {
-        bytesLeft -= bytes;
-        if (bytesLeft < 0) {
+    long charged() {
+        return charged;
+    }
+
+    void charge(long bytes) throws IOException {
+        charged += bytes;
+        if (charged > limit) {
             throw new IOException("it has so many values that they would take over " + (MOST_BYTES >> 20)
                     + " MiB of heap; send them in several records");
         }

@@ -86,11 +86,10 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     }
 
     @Override
-    Optional<List<Integer>> idsOf(String subject) {
+    Optional<List<Integer>> idsOf(String subject) throws IOException {
         try {
             return Optional.of(listIds(subject));
-        } catch (IOException refusedOrDown) {
-            // The caller's next question tells which.
+        } catch (RegistryRequests.RefusedException e) {
             return Optional.empty();
         }
     }
@@ -196,7 +195,7 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     private Optional<JsonNode> referenceOf(String type, String subject, String version) throws IOException {
         try {
             return versionOf(subject, version);
-        } catch (RegistryRequests.ForbiddenException e) {
+        } catch (RegistryRequests.RefusedException e) {
             if (type.equals(Type.PROTOBUF.name())) {
                 return Optional.empty();
             }

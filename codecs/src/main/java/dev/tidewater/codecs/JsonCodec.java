@@ -261,6 +261,9 @@ public final class JsonCodec<T> implements Codec<T> {
             if (isInput && parser.sawNotFinite() && JsonInputs.onlyFinite(mapper) && holdsNotFinite(value)) {
                 throw bad("a number is NaN or infinite");
             }
+        } catch (JsonObjects.DoubtException e) {
+            throw RegistryFraming.inDoubt(
+                    bytes[offset], "The job needs an upgrade to read this JSON, since " + e.getOriginalMessage());
         } catch (InvalidDefinitionException e) {
             if (e.getOriginalMessage().startsWith(SET_AGAIN)) {
                 throw bad("a field is repeated");

@@ -22,6 +22,9 @@ final class JsonNames extends FittingNumbers {
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .build();
 
+    /** Spares records of an ordinary size the reflection. */
+    private static final int UNMEASURED_BYTES = 64 << 10;
+
     private String[] texts = new String[16];
     private int[] depths = new int[texts.length];
     private final HeapBudget heap = HeapBudget.ofAnInput();
@@ -48,10 +51,18 @@ final class JsonNames extends FittingNumbers {
     final class OfObject {
         private final int start;
         private final int ownDepth;
+        private final long chargedBefore = heap.charged();
 
         private OfObject(int start, int ownDepth) {
             this.start = start;
             this.ownDepth = ownDepth;
+        }
+
+        /** A class may take more heap than its JSON shows. */
+        void chargeFor(@Nullable Object value) throws IOException {
+            if (value != null && heap.charged() > UNMEASURED_BYTES) {
+                heap.charge(Math.max(0, ObjectSizes.of(value) - (heap.charged() - chargedBefore)));
+            }
         }
 
         boolean isWhole() {

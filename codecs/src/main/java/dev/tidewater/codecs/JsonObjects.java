@@ -34,6 +34,15 @@ import org.jspecify.annotations.Nullable;
 final class JsonObjects extends DelegatingDeserializer {
     private static final long serialVersionUID = 1;
 
+    /** The record may be sound, so it must wait. Jackson lets only its own kind of exception out of a nested object. */
+    static final class DoubtException extends JsonMappingException {
+        private static final long serialVersionUID = 1;
+
+        DoubtException(JsonParser parser, String why) {
+            super(parser, why);
+        }
+    }
+
     /**
      * @param hidden the fields that Jackson cannot see
      * @param ignored the names that the author has told it to skip
@@ -135,6 +144,7 @@ final class JsonObjects extends DelegatingDeserializer {
             }
             throw e;
         }
+        object.chargeFor(value);
         if (properties(context).plainlyMatch(object)) {
             return value;
         }
@@ -152,8 +162,7 @@ final class JsonObjects extends DelegatingDeserializer {
                         object, unknownIn(object), properties(context).bySpelling(), given)
                 : Optional.empty();
         if (doubt.isPresent()) {
-            // The record may be sound, so it is no dead letter.
-            context.reportBadDefinition(handledType(), doubt.get());
+            throw new DoubtException(parser, doubt.get());
         }
         return value;
     }

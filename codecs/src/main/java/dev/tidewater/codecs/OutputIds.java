@@ -17,6 +17,7 @@ enum OutputIds {
     /** The same, and the output waits if the key has changed. */
     KEPT;
 
+    /** A gateway may refuse everything for a moment, so a refusal counts only if it recurs between answers. */
     private static final int LISTINGS = 3;
 
     /** What stands before each key or value. Blocks. */

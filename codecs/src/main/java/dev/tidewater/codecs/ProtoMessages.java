@@ -1,6 +1,7 @@
 package dev.tidewater.codecs;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.FieldDescriptor;
@@ -29,10 +30,21 @@ final class ProtoMessages {
                     .filter(field -> field.getNumber() == number)
                     .findFirst();
         }
+
+        boolean canSetBoth(int number, int otherNumber) {
+            return number != otherNumber
+                    && field(number)
+                            .flatMap(one -> field(otherNumber).filter(other -> !shareAOneof(one, other)))
+                            .isPresent();
+        }
+
+        private static boolean shareAOneof(FieldDescriptorProto one, FieldDescriptorProto other) {
+            return one.hasOneofIndex() && other.hasOneofIndex() && one.getOneofIndex() == other.getOneofIndex();
+        }
     }
 
     private final Map<String, Declared> messages = new HashMap<>();
-    private final Set<String> enums = new HashSet<>();
+    private final Map<String, EnumDescriptorProto> enums = new HashMap<>();
     private final String text;
     private final String scope;
 
@@ -65,11 +77,15 @@ final class ProtoMessages {
             return Optional.of(FieldDescriptor.Type.valueOf(field.getType()));
         }
         return resolve(field, owner)
-                .map(name -> enums.contains(name) ? FieldDescriptor.Type.ENUM : FieldDescriptor.Type.MESSAGE);
+                .map(name -> enums.containsKey(name) ? FieldDescriptor.Type.ENUM : FieldDescriptor.Type.MESSAGE);
     }
 
     Optional<Declared> messageOf(FieldDescriptorProto field, Declared owner) {
         return resolve(field, owner).map(messages::get);
+    }
+
+    Optional<EnumDescriptorProto> enumOf(FieldDescriptorProto field, Declared owner) {
+        return resolve(field, owner).map(enums::get);
     }
 
     private Optional<String> resolve(FieldDescriptorProto field, Declared owner) {
@@ -78,7 +94,7 @@ final class ProtoMessages {
                 end >= 0;
                 end = owner.fullName().lastIndexOf('.', end - 1)) {
             String full = name.startsWith(".") ? name : owner.fullName().substring(0, end) + "." + name;
-            if (messages.containsKey(full) || enums.contains(full)) {
+            if (messages.containsKey(full) || enums.containsKey(full)) {
                 return Optional.of(full);
             }
         }
@@ -97,7 +113,7 @@ final class ProtoMessages {
     /** Returns the scope of its messages. */
     private String add(FileDescriptorProto file) {
         String itsScope = file.getPackage().isEmpty() ? "" : "." + file.getPackage();
-        file.getEnumTypeList().forEach(each -> enums.add(itsScope + "." + each.getName()));
+        file.getEnumTypeList().forEach(each -> enums.put(itsScope + "." + each.getName(), each));
         file.getMessageTypeList().forEach(each -> add(each, itsScope));
         return itsScope;
     }
@@ -105,7 +121,7 @@ final class ProtoMessages {
     private void add(DescriptorProto message, String outer) {
         String name = outer + "." + message.getName();
         messages.put(name, new Declared(name, message));
-        message.getEnumTypeList().forEach(each -> enums.add(name + "." + each.getName()));
+        message.getEnumTypeList().forEach(each -> enums.put(name + "." + each.getName(), each));
         message.getNestedTypeList().forEach(each -> add(each, name));
     }
 

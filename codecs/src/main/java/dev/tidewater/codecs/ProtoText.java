@@ -1,6 +1,7 @@
 package dev.tidewater.codecs;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +24,7 @@ final class ProtoText {
     private static final Pattern FIELD =
             Pattern.compile("((?<label>optional|required|repeated) )?(?!option )(?<type>\\S+) (?<name>\\w+)" + NUMBER);
     private static final Pattern MAP = Pattern.compile("map < (?<key>\\w+) , (?<type>\\S+) > (?<name>\\w+)" + NUMBER);
+    private static final Pattern CONSTANT = Pattern.compile("(?<name>\\w+) = (?<number>(- )?\\d\\w*)( \\[.*)?");
     private static final Pattern SCALAR = Pattern.compile("([su]?int|s?fixed)(32|64)|double|float|bool|string|bytes");
 
     private final FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder();
@@ -49,6 +52,10 @@ final class ProtoText {
     }
 
     private void readBlock(DescriptorProto.Builder message) {
+        readBlock(message, statement -> add(statement, message));
+    }
+
+    private void readBlock(DescriptorProto.Builder message, Consumer<String> statements) {
         List<String> statement = new ArrayList<>();
         while (tokens.hasNext()) {
             String token = tokens.next();
@@ -58,10 +65,10 @@ final class ProtoText {
                 // The value of a field's option.
                 readBlock(DescriptorProto.newBuilder());
             } else if (token.equals("{")) {
-                readBlock(ownerOfBlock(statement, message));
+                readNested(statement, message);
                 statement.clear();
             } else if (token.equals(";")) {
-                add(String.join(" ", statement), message);
+                statements.accept(String.join(" ", statement));
                 statement.clear();
             } else {
                 statement.add(token);
@@ -69,21 +76,37 @@ final class ProtoText {
         }
     }
 
-    private DescriptorProto.Builder ownerOfBlock(List<String> head, DescriptorProto.Builder outer) {
+    private void readNested(List<String> head, DescriptorProto.Builder outer) {
         String keyword = head.size() < 2 ? "" : head.get(head.size() - 2);
         Matcher group = FIELD.matcher(String.join(" ", head));
         if (keyword.equals("message")) {
-            return outer.addNestedTypeBuilder().setName(head.get(head.size() - 1));
+            readBlock(outer.addNestedTypeBuilder().setName(head.get(head.size() - 1)));
         } else if (keyword.equals("oneof")) {
-            return outer;
+            int first = outer.getFieldCount();
+            readBlock(outer);
+            for (int i = first; i < outer.getFieldCount(); i++) {
+                outer.getFieldBuilder(i).setOneofIndex(outer.getOneofDeclCount());
+            }
+            outer.addOneofDeclBuilder().setName(head.get(head.size() - 1));
         } else if (keyword.equals("enum")) {
-            outer.addEnumTypeBuilder().setName(head.get(head.size() - 1));
+            EnumDescriptorProto.Builder type = outer.addEnumTypeBuilder().setName(head.get(head.size() - 1));
+            readBlock(DescriptorProto.newBuilder(), statement -> addConstant(statement, type));
         } else if (addsImplied && group.matches()) {
             String name = group.group("name");
             outer.addField(fieldOf(group, name).setType(FieldDescriptorProto.Type.TYPE_GROUP));
-            return outer.addNestedTypeBuilder().setName(name);
+            readBlock(outer.addNestedTypeBuilder().setName(name));
+        } else {
+            readBlock(DescriptorProto.newBuilder());
         }
-        return DescriptorProto.newBuilder();
+    }
+
+    private static void addConstant(String statement, EnumDescriptorProto.Builder type) {
+        Matcher constant = CONSTANT.matcher(statement);
+        if (constant.matches()) {
+            type.addValueBuilder()
+                    .setName(constant.group("name"))
+                    .setNumber(Integer.decode(constant.group("number").replace(" ", "")));
+        }
     }
 
     private void add(String statement, DescriptorProto.Builder message) {

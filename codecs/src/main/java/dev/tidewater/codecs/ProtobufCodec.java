@@ -10,6 +10,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,32 +30,50 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     public enum UnknownKeyFields {
         /** Keys that differ in them are different keys, and match none that the job builds. */
         KEPT,
-        /** Keys that differ only in them are one key. State that is stored under a key with such fields is no longer found. */
+        /** Keys that differ only in them are one key. A stage that reads them directly can keep no state. */
         DROPPED
     }
 
     private final Parser<T> parser;
     private final @Nullable UnknownKeyFields unknownKeyFields;
     private final Map<Integer, ProtobufResolution.Field> ownFields;
+    private final boolean readsFiveByteNegatives;
     private final boolean isForKeys;
     private final ProtobufCodec<T> forKeys;
 
-    private ProtobufCodec(Parser<T> parser, @Nullable UnknownKeyFields unknownKeyFields, boolean isForKeys) {
+    private ProtobufCodec(
+            Parser<T> parser,
+            @Nullable UnknownKeyFields unknownKeyFields,
+            boolean readsFiveByteNegatives,
+            boolean isForKeys) {
+        this.readsFiveByteNegatives = readsFiveByteNegatives;
         this.parser = parser;
         this.unknownKeyFields = unknownKeyFields;
         this.ownFields = HAS_DESCRIPTORS ? ProtobufResolution.ofItsOwn(empty()) : Map.of();
         this.isForKeys = isForKeys;
-        this.forKeys = isForKeys ? this : new ProtobufCodec<>(parser, unknownKeyFields, true);
+        this.forKeys = isForKeys ? this : new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, true);
     }
 
     /** As in {@code ProtobufCodec.of(Order.parser())}. */
     public static <T extends MessageLite> ProtobufCodec<T> of(Parser<T> parser) {
-        return new ProtobufCodec<>(parser, null, false);
+        return new ProtobufCodec<>(parser, null, false, false);
     }
 
     /** It has no effect on values, which keep their unknown fields, or with {@code protobuf-javalite}, which does not show them. */
     public ProtobufCodec<T> withUnknownKeyFields(UnknownKeyFields choice) {
-        return new ProtobufCodec<>(parser, choice, isForKeys);
+        return new ProtobufCodec<>(parser, choice, readsFiveByteNegatives, isForKeys);
+    }
+
+    // Off by default, since it would misread a sender's wider type. Turn it on when a record waits with its name.
+    // See journal/bugs/bug-TN4-five-byte-negatives.md.
+    /** Says that a sender writes a negative {@code int32} or enum in five bytes, which could also be a wider type's number. */
+    public ProtobufCodec<T> withFiveByteNegatives() {
+        return new ProtobufCodec<>(parser, unknownKeyFields, true, isForKeys);
+    }
+
+    @Override
+    public boolean readsSeveralSchemas() {
+        return HAS_DESCRIPTORS && unknownKeyFields == UnknownKeyFields.DROPPED;
     }
 
     @Override
@@ -155,14 +174,23 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
 
     /** @throws MisreadException if the job's message would hold another value than the sender's */
     T decodeInput(Map<Integer, ProtobufResolution.Field> fields, byte[] bytes, int offset, int length) {
+        Optional<String> doubted = Optional.empty();
         if (HAS_DESCRIPTORS) {
             try {
-                ProtobufInputs.check(fields, bytes, offset, length);
+                doubted = ProtobufInputs.check(fields, bytes, offset, length);
             } catch (IOException e) {
                 throw bad(e, bytes, offset, length);
             }
         }
-        return canonical(decode(bytes, offset, length));
+        T value = decode(bytes, offset, length);
+        if (doubted.isPresent() && !readsFiveByteNegatives) {
+            throw RegistryFraming.inDoubt(
+                    bytes[offset],
+                    "The number in " + doubted.get()
+                            + " is either negative or too large for that field. Upgrade the job:"
+                            + " add withFiveByteNegatives() to its ProtobufCodec if the sender has the job's type, or else widen the field");
+        }
+        return canonical(value);
     }
 
     T canonical(T value) {
@@ -177,7 +205,8 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         throw new UnknownSchemaException(
                 Arrays.copyOf(value.toByteArray(), Math.min(value.getSerializedSize(), MOST_HEADER_BYTES)),
                 "A key has a field that the job's message lacks. Upgrade the job with withUnknownKeyFields(...) on the key's"
-                        + " ProtobufCodec: KEPT if that field tells keys apart or stored keys have it, and otherwise DROPPED");
+                        + " ProtobufCodec: KEPT if that field tells keys apart or stored keys have it, and otherwise DROPPED."
+                        + " A first stage that already has state can only take KEPT");
     }
 
     private static BadRecordException bad(Exception why, byte[] bytes, int offset, int length) {

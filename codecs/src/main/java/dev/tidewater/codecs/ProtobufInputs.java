@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Walks an input without building it, to see that the job's types give each value as it was sent, and that it fits the heap.
@@ -22,14 +23,20 @@ final class ProtobufInputs {
 
     private final CodedInputStream in;
     private final HeapBudget heap = HeapBudget.ofAnInput();
+    private Optional<String> doubted = Optional.empty();
 
     private ProtobufInputs(CodedInputStream in) {
         this.in = in;
     }
 
-    /** @throws MisreadException if a value would change */
-    static void check(Map<Integer, Field> fields, byte[] bytes, int offset, int length) throws IOException {
-        new ProtobufInputs(CodedInputStream.newInstance(bytes, offset, length)).walk(fields, 0);
+    /**
+     * @return the name of a field whose five bytes may be a negative {@code int32}, which only a schema tells from a large number
+     * @throws MisreadException if a value would change
+     */
+    static Optional<String> check(Map<Integer, Field> fields, byte[] bytes, int offset, int length) throws IOException {
+        ProtobufInputs input = new ProtobufInputs(CodedInputStream.newInstance(bytes, offset, length));
+        input.walk(fields, 0);
+        return input.doubted;
     }
 
     private void walk(Map<Integer, Field> fields, int depth) throws IOException {
@@ -48,6 +55,13 @@ final class ProtobufInputs {
             if (field != null && wireType == wireTypeOf(field.written())) {
                 if (field.isWrittenRepeated() && !field.read().isRepeated()) {
                     require(!seen.get(field.read().getIndex()), field);
+                    seen.set(field.read().getIndex());
+                }
+                if (!field.rivals().isEmpty()) {
+                    if (field.rivals().intersects(seen)) {
+                        throw new MisreadException("a record sets two fields of the job's oneof "
+                                + field.read().getContainingOneof().getFullName());
+                    }
                     seen.set(field.read().getIndex());
                 }
                 walkValue(field, depth);
@@ -102,6 +116,12 @@ final class ProtobufInputs {
         heap.charge(Long.BYTES);
         FieldDescriptor.Type written = field.written();
         FieldDescriptor.Type read = field.read().getType();
+        if (!field.isDeclared()
+                && bits >>> (Integer.SIZE - 1) == 1
+                && (read == FieldDescriptor.Type.INT32 || read == FieldDescriptor.Type.ENUM)) {
+            doubted = Optional.of(field.read().getFullName());
+            return;
+        }
         long sent = valueOf(bits, written);
         boolean meansTheSame = written == read
                 || bits == 0
@@ -109,7 +129,6 @@ final class ProtobufInputs {
                         && !isFloating(read)
                         && sent == valueOf(bits, read)
                         && (sent >= 0 || isUnsigned64(written) == isUnsigned64(read)));
-        // Some encoders write a negative int32 in five bytes, which only its schema tells from a large number.
         require((field.isDeclared() && written == read) || (meansTheSame && fits(sent, read)), field);
     }
 

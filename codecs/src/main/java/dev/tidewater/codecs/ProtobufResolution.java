@@ -1,11 +1,16 @@
 package dev.tidewater.codecs;
 
+import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
+import com.google.protobuf.DescriptorProtos.EnumValueDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumDescriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import dev.tidewater.codecs.ProtoMessages.Declared;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -16,13 +21,15 @@ final class ProtobufResolution {
     /**
      * @param isDeclared whether the sender's schema gives its type
      * @param within the fields of the job's message in it, by their numbers
+     * @param rivals the indexes of the other fields of its {@code oneof} that the sender can set together with it
      */
     record Field(
             FieldDescriptor read,
             FieldDescriptor.Type written,
             boolean isDeclared,
             boolean isWrittenRepeated,
-            Map<Integer, Field> within) {}
+            Map<Integer, Field> within,
+            BitSet rivals) {}
 
     private record Pair(Descriptor read, Optional<String> written) {}
 
@@ -73,17 +80,54 @@ final class ProtobufResolution {
             Map<Integer, Field> within = field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                     ? resolve(field.getMessageType(), theirs.flatMap(it -> sender.messageOf(it, written.get())))
                     : Map.of();
-            byNumber.put(field.getNumber(), new Field(field, type, declared.isPresent(), isRepeated, within));
+            byNumber.put(
+                    field.getNumber(),
+                    new Field(
+                            field,
+                            type,
+                            declared.isPresent(),
+                            isRepeated,
+                            within,
+                            written.map(owner -> rivalsOf(field, owner)).orElseGet(BitSet::new)));
             if (written.isPresent()) {
                 isIdentity &= theirs.isPresent() && type == field.getType() && isRepeated == field.isRepeated();
-                // A sender may keep a field as 'old_amount' beside a new 'amount'.
-                if (theirs.filter(it -> it.getName().contains(field.getName())).isEmpty()) {
+                if (field.getType() == FieldDescriptor.Type.ENUM) {
+                    theirs.flatMap(it -> sender.enumOf(it, written.get()))
+                            .ifPresent(it -> noteRenumbering(field.getEnumType(), it));
+                }
+                if (theirs.filter(it -> isSameOrRetired(it.getName(), field.getName()))
+                        .isEmpty()) {
                     noteRenumbering(field, written.get());
                 }
             }
         }
         written.ifPresent(owner -> isIdentity &= owner.message().getFieldCount() == byNumber.size());
         return byNumber;
+    }
+
+    /** A sender may keep a field as {@code old_amount} beside a new {@code amount}. */
+    private static boolean isSameOrRetired(String theirs, String own) {
+        return theirs.matches("(%1$s_)?%2$s(_%1$s)?".formatted("(?i:old|legacy|deprecated|obsolete|v1)", own));
+    }
+
+    private static BitSet rivalsOf(FieldDescriptor field, Declared written) {
+        BitSet rivals = new BitSet(0);
+        if (field.getContainingOneof() != null) {
+            field.getContainingOneof().getFields().stream()
+                    .filter(other -> written.canSetBoth(field.getNumber(), other.getNumber()))
+                    .forEach(other -> rivals.set(other.getIndex()));
+        }
+        return rivals;
+    }
+
+    private void noteRenumbering(EnumDescriptor read, EnumDescriptorProto written) {
+        for (EnumValueDescriptorProto theirs : written.getValueList()) {
+            EnumValueDescriptor own = read.findValueByName(theirs.getName());
+            if (own != null && own.getNumber() != theirs.getNumber()) {
+                renumbering = "its constant %s has the number %d, and the job's has %d"
+                        .formatted(own.getFullName(), theirs.getNumber(), own.getNumber());
+            }
+        }
     }
 
     private void noteRenumbering(FieldDescriptor field, Declared written) {

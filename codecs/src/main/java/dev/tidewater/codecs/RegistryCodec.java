@@ -101,7 +101,7 @@ public final class RegistryCodec<T> implements Codec<T> {
 
     @Override
     public boolean readsSeveralSchemas() {
-        return ids.size() > 1;
+        return ids.size() > 1 || body.readsSeveralSchemas();
     }
 
     @Override

@@ -58,6 +58,12 @@ final class RegistryFraming {
                         .formatted(why.substring(0, Math.min(why.length(), MOST_REASON_CHARS))));
     }
 
+    /** For a record that may be sound, and names no schema. No verdict picks it by this header, so an operator can only skip it. */
+    static UnknownSchemaException inDoubt(byte firstByte, String why) {
+        return new UnknownSchemaException(
+                new byte[] {(byte) ~firstByte}, why.substring(0, Math.min(why.length(), MOST_REASON_CHARS)));
+    }
+
     /** The codec of a record's body has not seen its id, by which an operator knows the schema. */
     static UnknownSchemaException underItsId(UnknownSchemaException ofBody, byte[] bytes, int offset) {
         return ofBody.reason()

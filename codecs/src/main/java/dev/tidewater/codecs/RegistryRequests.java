@@ -11,6 +11,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +32,13 @@ final class RegistryRequests {
     /** A failure goes into every heartbeat. */
     private static final int MOST_MESSAGE_CHARS = 600;
 
-    /** The job's credentials are good, but not for this request. */
-    static final class ForbiddenException extends IOException {
+    private static final Set<Integer> REFUSALS = Set.of(400, 403, 404, 405, 501);
+
+    /** The registry, or a gateway before it, does not serve this request to this job. Any other failure may pass. */
+    static final class RefusedException extends IOException {
         private static final long serialVersionUID = 1L;
 
-        ForbiddenException(String message) {
+        RefusedException(String message) {
             super(message);
         }
     }
@@ -80,7 +83,7 @@ final class RegistryRequests {
      */
     Optional<JsonNode> send(String path, @Nullable JsonNode body, Set<Integer> absences) throws IOException {
         String failure = "";
-        boolean isForbidden = false;
+        Set<Integer> statuses = new HashSet<>();
         int first = preferred;
         for (int i = 0; i < urls.size(); i++) {
             int server = (first + i) % urls.size();
@@ -95,14 +98,15 @@ final class RegistryRequests {
                     preferred = server;
                     return isAbsent ? Optional.empty() : Optional.of(answer.body());
                 }
-                isForbidden = answer.status() == HttpURLConnection.HTTP_FORBIDDEN;
+                statuses.add(answer.status());
                 failure = url + " answered " + answer.status() + ", " + messageOf(answer);
             } catch (IOException e) {
                 // What a server has said tells more than that another is down.
                 failure = failure.isEmpty() ? url + " cannot be reached: " + e : failure;
             }
         }
-        throw isForbidden ? new ForbiddenException(failure) : new IOException(failure);
+        boolean isRefused = !statuses.isEmpty() && REFUSALS.containsAll(statuses);
+        throw isRefused ? new RefusedException(failure) : new IOException(failure);
     }
 
     private Answer exchange(String url, @Nullable JsonNode body) throws IOException {

@@ -40,8 +40,8 @@ public abstract sealed class SchemaRegistry permits HttpSchemaRegistry, MemorySc
     /** Blocks. */
     abstract boolean has(String subject, SchemaText schema) throws IOException;
 
-    /** Blocks. The ids of a subject's versions, newest first, unless the registry does not give them. */
-    abstract Optional<List<Integer>> idsOf(String subject);
+    /** Blocks. The ids of a subject's versions, newest first, unless the registry refuses to give them. */
+    abstract Optional<List<Integer>> idsOf(String subject) throws IOException;
 
     /** Runs a task that calls those, without making the caller wait for a network. */
     abstract void execute(Runnable task);

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeoutException;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.errors.AuthenticationException;
@@ -48,9 +47,31 @@ public final class SerdeCodec<T> implements Codec<T> {
             AuthenticationException.class,
             AuthorizationException.class);
 
-    /** Parsers throw an {@link IOException} for bad bytes too, so it counts only from a package with one of these in its name. */
-    private static final Pattern NETWORK_CODE = Pattern.compile(
-            "(^|\\.)(http|httpclient|okhttp3?|netty|jetty|vertx|grpc)\\.|^(java|javax|sun)\\.net\\.|^sun\\.nio\\.ch\\.");
+    /** Parsers throw an {@link IOException} for bad bytes too, so it counts only from these libraries, which may be shaded. */
+    private static final List<String> NETWORK_PACKAGES = List.of(
+            ".java.net.",
+            ".javax.net.",
+            ".sun.net.",
+            ".sun.nio.ch.",
+            ".jdk.internal.net.http.",
+            ".org.apache.http.",
+            ".org.apache.hc.",
+            ".org.apache.commons.httpclient.",
+            ".okhttp3.",
+            ".com.squareup.okhttp.",
+            ".org.eclipse.jetty.",
+            ".io.netty.channel.",
+            ".io.netty.handler.",
+            ".reactor.netty.",
+            ".io.vertx.core.http.",
+            ".io.vertx.core.net.",
+            ".io.grpc.internal.",
+            ".io.grpc.stub.",
+            ".com.google.api.client.http.",
+            ".com.azure.core.http.",
+            ".com.microsoft.kiota.http.",
+            ".software.amazon.awssdk.http.",
+            ".org.springframework.http.client.");
 
     /** What the clients of Confluent's and Apicurio's registries throw for an HTTP error. */
     private static final String REGISTRY_ERROR = "RestClientException";
@@ -149,7 +170,7 @@ public final class SerdeCodec<T> implements Codec<T> {
                 .takeWhile(name -> !name.equals(SerdeCodec.class.getName()));
         return cause instanceof IOException
                 && Stream.concat(Stream.of(cause.getClass().getName()), throwers)
-                        .anyMatch(NETWORK_CODE.asPredicate());
+                        .anyMatch(name -> NETWORK_PACKAGES.stream().anyMatch(("." + name)::contains));
     }
 
     private static Optional<RuntimeException> outageIn(Throwable failure) {

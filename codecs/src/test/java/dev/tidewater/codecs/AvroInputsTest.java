@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
@@ -56,6 +57,37 @@ class AvroInputsTest {
     }
 
     @Test
+    void itemsMayLackAFieldThatHasADefault() {
+        assertThat(read(readerOfItemsWith("'double','default':0"), framed(1, "040a0c00"))
+                        .get("v"))
+                .hasToString("[{'n': 5, 'd': 0.0}, {'n': 6, 'd': 0.0}]".replace('\'', '"'));
+    }
+
+    @Test
+    void defaultsCountTowardsTheHeap() {
+        Codec<?> codec = readerOfItemsWith("{'type':'array','items':'int'},'default':[" + "0,".repeat(2000) + "0]");
+
+        assertBad(codec, framed(1, "808001" + "00".repeat(8192 + 1)), "of heap");
+    }
+
+    @Test
+    void referencesToTwoTypesMayShareALabel() {
+        SchemaText code = new SchemaText(
+                "AVRO", "types.avsc", Schema.createFixed("Code", null, null, 1).toString(), List.of());
+        SchemaText line = new SchemaText(
+                "AVRO", "types.avsc", record("{'name':'c','type':'Code'}").replace("Usage", "Line"), List.of(code));
+        SchemaText usage = new SchemaText(
+                "AVRO", "", record("{'name':'v','type':'int'},{'name':'l','type':'Line'}"), List.of(line));
+        Schema own = schemaOf("'v','type':'int'");
+
+        assertThat(new AvroInRegistry<>(AvroCodec.of(own), own)
+                        .readerOf(usage)
+                        .read(new byte[] {6, 0}, 0, 2)
+                        .get("v"))
+                .isEqualTo(3);
+    }
+
+    @Test
     void aFieldInAnotherSpellingIsNotReadAsItsDefault() {
         Codec<?> codec = AvroCodec.of(schemaOf("'v','type':'long','default':0"))
                 .registered(1, Map.of(2, schemaOf("'V','type':'long'")));
@@ -72,6 +104,14 @@ class AvroInputsTest {
         }
 
         assertBad(AvroCodec.of(schemaOf("'v','type':" + type)), new byte[0], "of heap");
+    }
+
+    private Codec<GenericRecord> readerOfItemsWith(String addedType) {
+        String items =
+                "'v','type':{'type':'array','items':{'type':'record','name':'Line','fields':[{'name':'n','type':'int'}%s]}}";
+        registry.register("usage", AVRO, schemaOf(items.formatted("")).toString());
+        return AvroCodec.of(schemaOf(items.formatted(",{'name':'d','type':" + addedType + "}")))
+                .in(registry);
     }
 
     private static Schema schemaOf(String field) {

@@ -53,6 +53,29 @@ class HttpSchemaRegistryTest {
         server.stop(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {401, 429, 503})
+    void aKeyGetsNoNewIdWhileItsVersionsCannotBeListed(int status) {
+        answers.put("/subjects/k", "404 {'error_code':40403}");
+        answers.put("/subjects/k/versions/latest", status + " {}");
+        answers.put("/subjects/k/versions", "200 {'id':9}");
+        RegistryFormat<Long> format = new JsonInRegistry<>(JsonCodec.of(Long.class), () -> "{}");
+
+        assertThatThrownBy(() -> OutputIds.KEPT.prefixOf(format, "k", SchemaRegistry.at(url)))
+                .hasMessageContaining("answered " + status);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 403, 404, 405})
+    void protobufDoesWithoutAnImportThatAGatewayRefuses(int status) throws IOException {
+        answers.put(
+                "/schemas/ids/7",
+                "200 {'schemaType':'PROTOBUF','schema':'','references':[{'subject':'m','version':1}]}");
+        answers.put("/subjects/m/versions/1", status + " <html>");
+
+        assertThat(SchemaRegistry.at(url).schemaOf(7)).isPresent();
+    }
+
     @Test
     void aRegistryThatHangsBlocksNoCallerAndIsAskedOnce() {
         mayAnswer = new CompletableFuture<>();

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.UnknownSchemaException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,10 +77,32 @@ class MisplacedFieldsTest {
         String json = "{'id':'e','customerId':'c','" + holder + "':{'units':9}}";
 
         assertThatThrownBy(() -> read(Usage.class, json))
-                .isInstanceOf(IllegalStateException.class)
+                .isInstanceOf(UnknownSchemaException.class)
                 .hasMessageContaining("@JsonIgnoreProperties(\"" + holder);
         assertThat(read(Told.class, json))
                 .isEqualTo(new Told("e", "c", null, holder.equals("usage") ? new Usage(null, null, 9L, null) : null));
+    }
+
+    static final class Roomy {
+        public List<Roomy> parts;
+        public byte[] buffer = new byte[1 << 10];
+
+        public void setParts(List<Roomy> dropped) {}
+    }
+
+    @Test
+    void whatAClassAllocatesByItselfCountsTowardsTheHeap() {
+        String part = "{'parts':[" + "{},".repeat(999) + "{}]},";
+
+        assertThatThrownBy(() -> read(Roomy.class, "{'parts':[" + part.repeat(300) + "{}]}"))
+                .hasMessageContaining("of heap");
+        assertThat(read(Roomy.class, "{'parts':[" + part.repeat(100) + "{}]}")).isNotNull();
+    }
+
+    @Test
+    void aDoubtInANestedObjectWaitsToo() {
+        assertThatThrownBy(() -> read(Usage.class, "{'parts':[{'id':'e','customerId':'c','previous':{'units':9}}]}"))
+                .isInstanceOf(UnknownSchemaException.class);
     }
 
     @Test

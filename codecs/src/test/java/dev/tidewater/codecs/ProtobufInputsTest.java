@@ -36,6 +36,7 @@ class ProtobufInputsTest {
             oneof o { sint64 s = 0x1 [(a) = { b: 1 }]; } | 080e  | the sint64 in
             repeated int64 seconds = 1; | 08010807               | the repeated int64 in
             repeated int64 seconds = 1; | 0a020107               | the repeated int64 in
+            int64 leap_seconds = 1; int64 seconds = 3; | 0807    | has the number 3
             int32 nanos = 1;            | 0807                   | has the number 1
             """)
     void aValueThatWouldChangeWaits(String fields, String hex, String cause) {
@@ -46,11 +47,56 @@ class ProtobufInputsTest {
     @CsvSource({
         "int32 seconds = 1;",
         "uint64 renamed = 1;",
+        "int64 old_seconds = 1; string seconds = 3;",
         "int64 seconds = 1; string nanos = 2;",
         "repeated int64 seconds = 1;"
     })
     void oneThatFitsIsRead(String fields) {
         assertThat(read(codec, sent(fields, "0807"))).isEqualTo(SEVEN);
+    }
+
+    @Test
+    void aNegativeNumberInFiveBytesWaitsUntilTheJobHasSaidThatItIsOne() {
+        byte[] record = framed(7, "0010fbffffff0f");
+
+        assertWaits(RegistryCodec.protobuf(bare, 7), record, "withFiveByteNegatives()");
+        assertThat(read(RegistryCodec.protobuf(bare.withFiveByteNegatives(), 7), record)
+                        .getNanos())
+                .isEqualTo(-5);
+    }
+
+    @Test
+    void aRenumberedConstantWaits() {
+        Codec<Value> values = ProtobufCodec.of(Value.parser()).in(registry);
+        String schema = "enum E { option deprecated = true; %s } message Value { E null_value = 1; }";
+        int moved = registry.register("s", PROTOBUF, schema.formatted("NEW = 0; NULL_VALUE = 1 [deprecated = true];"));
+        int grown = registry.register("s", PROTOBUF, schema.formatted("NULL_VALUE = 0; NEW = -0x1;"));
+
+        assertWaits(values, framed(moved, "000800"), "NULL_VALUE has the number 1");
+        assertThat(read(values, framed(grown, "000800")).hasNullValue()).isTrue();
+    }
+
+    @Test
+    void twoFieldsOfTheJobsOneofWaitUnlessTheSenderHasThatOneofToo() {
+        Codec<Value> values = ProtobufCodec.of(Value.parser()).in(registry);
+        String fields = "string string_value = 3; bool bool_value = 4;";
+        int apart = registry.register("s", PROTOBUF, "message Value { " + fields + " }");
+        int together = registry.register("s", PROTOBUF, "message Value { oneof kind { " + fields + " } }");
+
+        assertWaits(values, framed(apart, "001a01612001"), "oneof");
+        assertThat(read(values, framed(apart, "002001")).getBoolValue()).isTrue();
+        assertThat(read(values, framed(together, "001a01612001")).getBoolValue())
+                .isTrue();
+    }
+
+    @Test
+    void aKeyWhoseUnknownFieldsAreDroppedComesInSeveralForms() {
+        assertThat(RegistryCodec.protobuf(bare.withUnknownKeyFields(UnknownKeyFields.DROPPED), 1)
+                        .forKeys()
+                        .readsSeveralSchemas())
+                .isTrue();
+        assertThat(bare.withUnknownKeyFields(UnknownKeyFields.KEPT).forKeys().readsSeveralSchemas())
+                .isFalse();
     }
 
     @Test

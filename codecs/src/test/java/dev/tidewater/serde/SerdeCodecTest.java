@@ -26,6 +26,16 @@ class SerdeCodecTest {
     private final Codec<Long> longs = SerdeCodec.of(Serdes.Long(), "counts");
 
     @Test
+    void garbageIsABadRecordWhateverTheJobsPackageIsCalled() {
+        IOException garbage = new EOFException();
+        garbage.setStackTrace(
+                new StackTraceElement[] {new StackTraceElement("com.acme.http.grpc.Order", "parse", null, 1)});
+
+        assertThatThrownBy(() -> failing(new SerializationException(garbage)).decode(new byte[1], 0, 1))
+                .isExactlyInstanceOf(BadRecordException.class);
+    }
+
+    @Test
     void itReadsAndWritesTheSerdesBytes() {
         assertThat(longs.encode(258L)).isEqualTo(Codecs.KAFKA_LONG.encode(258L));
         assertThat(longs.decode(new byte[] {9, 0, 0, 0, 0, 0, 0, 1, 2, 9}, 1, 8))
