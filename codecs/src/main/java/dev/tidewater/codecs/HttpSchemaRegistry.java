@@ -89,7 +89,7 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     Optional<List<Integer>> idsOf(String subject) throws IOException {
         try {
             return Optional.of(listIds(subject));
-        } catch (RegistryRequests.RefusedException e) {
+        } catch (RegistryRequests.RefusedException | RegistryRequests.HungUpException e) {
             return Optional.empty();
         }
     }

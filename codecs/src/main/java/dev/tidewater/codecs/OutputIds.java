@@ -4,6 +4,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Which schema id an output writes. A key's id is part of its bytes, so another id would move it to another partition, and its
@@ -18,7 +19,7 @@ enum OutputIds {
     KEPT;
 
     /** A gateway may refuse everything for a moment, so a refusal counts only if it recurs between answers. */
-    private static final int LISTINGS = 3;
+    private static final int LISTINGS = 5;
 
     /** What stands before each key or value. Blocks. */
     byte[] prefixOf(RegistryFormat<?> format, String subject, SchemaRegistry registry) throws IOException {
@@ -32,6 +33,7 @@ enum OutputIds {
             if (earlierIds.isPresent()) {
                 return after(earlierIds.get(), format, subject, registry);
             }
+            LockSupport.parkNanos(registry.retryNanos());
         }
         // The registry answers, but shows no versions. A later job finds this schema without them.
         SchemaText essence = format.essence();

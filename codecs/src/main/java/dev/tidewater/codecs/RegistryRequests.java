@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.HashMap;
@@ -39,6 +40,15 @@ final class RegistryRequests {
         private static final long serialVersionUID = 1L;
 
         RefusedException(String message) {
+            super(message);
+        }
+    }
+
+    /** No server answered, and one took the request and closed the connection. Some do that for a route that they lack. */
+    static final class HungUpException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        HungUpException(String message) {
             super(message);
         }
     }
@@ -84,6 +94,7 @@ final class RegistryRequests {
     Optional<JsonNode> send(String path, @Nullable JsonNode body, Set<Integer> absences) throws IOException {
         String failure = "";
         Set<Integer> statuses = new HashSet<>();
+        boolean hasHungUp = false;
         int first = preferred;
         for (int i = 0; i < urls.size(); i++) {
             int server = (first + i) % urls.size();
@@ -101,9 +112,13 @@ final class RegistryRequests {
                 statuses.add(answer.status());
                 failure = url + " answered " + answer.status() + ", " + messageOf(answer);
             } catch (IOException e) {
+                hasHungUp |= e.getClass() == SocketException.class;
                 // What a server has said tells more than that another is down.
                 failure = failure.isEmpty() ? url + " cannot be reached: " + e : failure;
             }
+        }
+        if (hasHungUp && statuses.isEmpty()) {
+            throw new HungUpException(failure);
         }
         boolean isRefused = !statuses.isEmpty() && REFUSALS.containsAll(statuses);
         throw isRefused ? new RefusedException(failure) : new IOException(failure);

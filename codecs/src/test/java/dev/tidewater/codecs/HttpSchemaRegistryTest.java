@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpSchemaRegistryTest {
     private static final byte[] RECORD = {0, 0, 0, 0, 7, '5'};
+    private static final String HANG_UP = "hang up";
     private static final String JSON_SCHEMA = "200 {'schemaType':'JSON','schema':'{}'}";
 
     /** A status and a body, by path. */
@@ -180,10 +181,11 @@ class HttpSchemaRegistryTest {
         assertThat(SchemaRegistry.at(url).idsOf("k")).contains(List.of(9, 4));
     }
 
-    @Test
-    void whereVersionsAreForbiddenAKeyIsRegisteredWithoutTheRestOfItsFile() {
+    @ParameterizedTest
+    @ValueSource(strings = {"403 {}", HANG_UP})
+    void whereVersionsAreForbiddenAKeyIsRegisteredWithoutTheRestOfItsFile(String refusal) {
         answers.put("/subjects/k-key", "404 {'error_code':40403}");
-        answers.put("/subjects/k-key/versions/latest", "403 {}");
+        answers.put("/subjects/k-key/versions/latest", refusal);
         answers.put("/subjects/k-key/versions", "200 {'id':9}");
         Codec<Int64Value> keys = ProtobufCodec.of(Int64Value.parser())
                 .in(SchemaRegistry.at(url))
@@ -250,6 +252,10 @@ class HttpSchemaRegistryTest {
         authorization = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
         mayAnswer.join();
         String answer = answers.getOrDefault(exchange.getRequestURI().toString(), answers.getOrDefault(path, "500 {}"));
+        if (answer.equals(HANG_UP)) {
+            exchange.close();
+            return;
+        }
         byte[] body = answer.substring(4).replace('\'', '"').getBytes(UTF_8);
         exchange.sendResponseHeaders(Integer.parseInt(answer.substring(0, 3)), body.length);
         exchange.getResponseBody().write(body);
