@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpSchemaRegistryTest {
     private static final byte[] RECORD = {0, 0, 0, 0, 7, '5'};
+    private static final String HANG_UP = "hang up";
     private static final String JSON_SCHEMA = "200 {'schemaType':'JSON','schema':'{}'}";
 
     /** A status and a body, by path. */
@@ -51,6 +52,29 @@ class HttpSchemaRegistryTest {
     void stop() {
         mayAnswer.complete(null);
         server.stop(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {401, 429, 503})
+    void aKeyGetsNoNewIdWhileItsVersionsCannotBeListed(int status) {
+        answers.put("/subjects/k", "404 {'error_code':40403}");
+        answers.put("/subjects/k/versions/latest", status + " {}");
+        answers.put("/subjects/k/versions", "200 {'id':9}");
+        RegistryFormat<Long> format = new JsonInRegistry<>(JsonCodec.of(Long.class), () -> "{}");
+
+        assertThatThrownBy(() -> OutputIds.KEPT.prefixOf(format, "k", SchemaRegistry.at(url)))
+                .hasMessageContaining("answered " + status);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 403, 404, 405})
+    void protobufDoesWithoutAnImportThatAGatewayRefuses(int status) throws IOException {
+        answers.put(
+                "/schemas/ids/7",
+                "200 {'schemaType':'PROTOBUF','schema':'','references':[{'subject':'m','version':1}]}");
+        answers.put("/subjects/m/versions/1", status + " <html>");
+
+        assertThat(SchemaRegistry.at(url).schemaOf(7)).isPresent();
     }
 
     @Test
@@ -157,10 +181,11 @@ class HttpSchemaRegistryTest {
         assertThat(SchemaRegistry.at(url).idsOf("k")).contains(List.of(9, 4));
     }
 
-    @Test
-    void whereVersionsAreForbiddenAKeyIsRegisteredWithoutTheRestOfItsFile() {
+    @ParameterizedTest
+    @ValueSource(strings = {"403 {}", HANG_UP})
+    void whereVersionsAreForbiddenAKeyIsRegisteredWithoutTheRestOfItsFile(String refusal) {
         answers.put("/subjects/k-key", "404 {'error_code':40403}");
-        answers.put("/subjects/k-key/versions/latest", "403 {}");
+        answers.put("/subjects/k-key/versions/latest", refusal);
         answers.put("/subjects/k-key/versions", "200 {'id':9}");
         Codec<Int64Value> keys = ProtobufCodec.of(Int64Value.parser())
                 .in(SchemaRegistry.at(url))
@@ -227,6 +252,10 @@ class HttpSchemaRegistryTest {
         authorization = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
         mayAnswer.join();
         String answer = answers.getOrDefault(exchange.getRequestURI().toString(), answers.getOrDefault(path, "500 {}"));
+        if (answer.equals(HANG_UP)) {
+            exchange.close();
+            return;
+        }
         byte[] body = answer.substring(4).replace('\'', '"').getBytes(UTF_8);
         exchange.sendResponseHeaders(Integer.parseInt(answer.substring(0, 3)), body.length);
         exchange.getResponseBody().write(body);
