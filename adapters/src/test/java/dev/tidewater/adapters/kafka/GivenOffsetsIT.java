@@ -94,14 +94,14 @@ class GivenOffsetsIT {
     @Test
     void anOffsetBesideAGapIsTranslatedOnlyIfTheMirrorHasNothingInIt() throws Exception {
         // To a reader, a marker leaves the same gap as a record that compaction has removed.
-        String original = topicOf("a", "b");
-        String faithful = topicOf("ab");
-        String uncleaned = topicOf("axb");
+        String original = topicOf("a", "c");
+        String faithful = topicOf("ac");
+        String uncleaned = topicOf("abc");
         try (MirrorTranslator translator = new MirrorTranslator(kafka.config, kafka.config)) {
             assertThat(translator.translate(original, faithful, 0, 2)).isEqualTo(1);
             assertThatThrownBy(() -> translator.translate(original, uncleaned, 0, 2))
                     .hasMessageContaining("Compaction");
-            assertThatThrownBy(() -> translator.translate(original, topicOf("aab"), 0, 1))
+            assertThatThrownBy(() -> translator.translate(original, topicOf("aac"), 0, 1))
                     .hasMessageContaining("different numbers of records");
 
             kafka.admin
@@ -110,11 +110,11 @@ class GivenOffsetsIT {
                     .get();
             assertThatThrownBy(() -> translator.translate(original, uncleaned, 0, 1))
                     .hasMessageContaining("Compaction");
-            assertThat(translator.translate(original, topicOf("b"), 0, 1)).isZero();
+            assertThat(translator.translate(original, topicOf("c"), 0, 1)).isZero();
         }
     }
 
-    /** Each letter of a transaction is a record, and all have one timestamp. */
+    /** Each letter of a transaction is a record, and later letters have later timestamps. */
     private static String topicOf(String... transactions) {
         String topic = kafka.createTopic(1);
         try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
@@ -123,7 +123,8 @@ class GivenOffsetsIT {
                 producer.beginTransaction();
                 for (String letter :
                         letters.chars().mapToObj(Character::toString).toList()) {
-                    var _ = producer.send(new ProducerRecord<>(topic, 0, STAMP_MILLIS, letter, letter));
+                    var _ = producer.send(
+                            new ProducerRecord<>(topic, 0, STAMP_MILLIS + letter.charAt(0), letter, letter));
                 }
                 producer.commitTransaction();
             }
