@@ -36,3 +36,8 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A broadcast table's index that forgets deleted keys also drops their `broadcast-row-lingers` warnings.
 - A dry call takes a pending schema for acceptance.
 - `Admissions.freeJournal` picks the lowest free partition even if that is offline.
+- If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
+- A lost note of a stop is not written again, and a flipped bit in the copy of the control log goes unnoticed.
+- An export drops `timeless` records and schema verdicts.
+- A change of meaning under the same codec still reaches the events that a kept operator holds.
+- A registry that refuses the listing of versions five times, and then stops refusing, can move an output's keys.
