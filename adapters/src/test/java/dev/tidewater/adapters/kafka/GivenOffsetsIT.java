@@ -104,7 +104,7 @@ class GivenOffsetsIT {
             assertThatThrownBy(() -> translator.translate(original, topicOf("aac"), 0, 1))
                     .hasMessageContaining("different numbers of records");
             assertThat(translator.translate(original, faithful, 0, 3)).isEqualTo(2);
-            assertThatThrownBy(() -> translator.translate(original, topicOf("abx"), 0, 3))
+            assertThatThrownBy(() -> translator.translate(original, topicOf("acx"), 0, 3))
                     .hasMessageContaining("Compaction");
 
             kafka.admin
