@@ -72,6 +72,7 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
+- [Work that ends a backlog needs nothing that the backlog has used up](decisions/stalls-and-backlogs.md)
 
 ## Speed
 - [The baseline](runs/baseline.md)
@@ -562,5 +563,20 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TM2](bugs/bug-TM2-growth-stops-running-workers.md). PB1's fix stopped running workers when a compacted broadcast table grew
 - [TM3](bugs/bug-TM3-stray-row-taken-for-a-growth.md). PB1's fix took one stray row for a growth, and stopped every new worker
 - [TM5](bugs/bug-TM5-input-refetched-while-a-table-is-away.md). JB6's fix read the input every 20 ms while a broadcast table was away
+- [TN1](bugs/bug-TN1-avro-items-with-defaults.md). Avro items that lacked a defaulted field were dead letters
+- [TN2](bugs/bug-TN2-serde-in-a-grpc-package.md). Garbage stopped a serde whose package was named grpc
+- [TN3](bugs/bug-TN3-outage-moves-output-keys.md). Three 503s moved an output's keys
+- [TN4](bugs/bug-TN4-five-byte-negatives.md). A negative int32 in five bytes was a dead letter
+- [TN5](bugs/bug-TN5-doubt-as-dead-letter.md). A JSON record in doubt was a dead letter
+- [TN6](bugs/bug-TN6-protobuf-renumberings.md). Protobuf in a registry gave wrong values in three more ways
+- [TN7](bugs/bug-TN7-dropped-key-fields.md). A key whose unknown fields were dropped had two states
+- [TN8](bugs/bug-TN8-refused-import.md). A gateway's 404 for an unused import stopped the job
+- [TN9](bugs/bug-TN9-references-with-one-label.md). Two Avro references with one label stopped the job
+- [TN10](bugs/bug-TN10-json-classes-exhaust-the-heap.md). One JSON record of large objects ended a worker and its spare
+- [TP1](bugs/bug-TP1-resume-takes-the-watermark-back.md). `--start TOPIC=resume` took the source's watermark back
+- [TP2](bugs/bug-TP2-timers-left-in-a-join.md). A `joinAsOf` that became a `join` of the same name stopped the windows behind it
+- [TP3](bugs/bug-TP3-join-beside-a-self-join.md). A join could not be dropped under load if its stream also fed another join's table
+- [TU1](bugs/bug-TU1-equal-records-apart.md). `savepoint translate` could take a resent record for its first copy
+- [TU3](bugs/bug-TU3-import-advised-for-held-records.md). PB10's refusal advised a stop and an import that could not work
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).

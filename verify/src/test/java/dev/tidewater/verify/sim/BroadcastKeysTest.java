@@ -213,6 +213,18 @@ class BroadcastKeysTest extends StagedCounts {
     }
 
     @Test
+    void aBacklogSeesTheRowsOfItsTime() {
+        cluster.workers().forEach(worker -> worker.kill());
+        send("promo", "event");
+        pass(3);
+        write(0, "1promo", "1quarter");
+        cluster.workers().forEach(cluster::boot);
+        pass(20);
+
+        KnownBug.expectFailure("KN4", "[4L, 7L]", () -> assertThat(counts()).containsExactly(4L, 4L));
+    }
+
+    @Test
     void deletedRowsOfATableWithTwoPartitionsDoNotCountTowardsItsSize() {
         cluster.kafka().grow(TABLE, 2);
         pass(10);

@@ -12,6 +12,7 @@ import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.protocol.Message;
@@ -213,6 +214,30 @@ class ClosingCutTest {
                 .get()
                 .asString()
                 .contains("would keep every later window open");
+    }
+
+    @Test
+    void sidesThatComeFromOneTopicAreNotSwapped() {
+        JobSchema running = JobSchema.of(pairing("order", "payment"), List.of());
+        JobSchema swapped = JobSchema.of(pairing("payment", "order"), List.of());
+
+        KnownBug.expectFailure(
+                "PB4", "not to be equal", () -> assertThat(swapped).isNotEqualTo(running));
+    }
+
+    private static Job pairing(String left, String right) {
+        return job(pipeline -> {
+            Flow<String, String> all = pipeline.from(reading("uses")
+                    .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late")));
+            return all.filter(left::equals)
+                    .byKey(Codecs.STRING)
+                    .intervalJoin(
+                            "paired",
+                            all.filter(right::equals).byKey(Codecs.STRING),
+                            Duration.ZERO,
+                            Duration.ZERO,
+                            String::concat);
+        });
     }
 
     private static Job besideASelfJoin(boolean prices) {

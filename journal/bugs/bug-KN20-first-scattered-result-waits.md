@@ -1,0 +1,15 @@
+# KN20. With no controller and no store, an output's first result under another key waits
+
+**Open.** With no controller and no store, an output's first result under another key than its event's waits until one of them is back.
+
+## How it showed
+Listed in an outside reading of d85756c7. f82a90be did not wait.
+
+## Cause
+A term may publish outside its scope only once the control log or the store has a note of that.
+
+## What is left
+No fix has been tried.
+
+## Test
+None that is expected to fail. `OutputScopeTest.withNoStoreEitherItWaitsAndSoIsNotRepeated` shows the wait.
