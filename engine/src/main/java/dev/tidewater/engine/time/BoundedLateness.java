@@ -48,6 +48,9 @@ public final class BoundedLateness implements WatermarkRule {
     /** A watermark that was this near the time of day when its range moved shows that no outage came just before. */
     private static final long FRESH_MILLIS = 3_000;
 
+    /** After a move or a gap between answers, which is no sign that a broker keeps senders waiting. librdkafka pauses for up to 12 s. */
+    private static final long SHORT_WAIT_NANOS = Duration.ofSeconds(20).toNanos();
+
     /** So many in a row are more likely the job's usual input than a slip of one clock. */
     private static final int MANY_DOUBTFUL = 10;
 
@@ -217,6 +220,12 @@ public final class BoundedLateness implements WatermarkRule {
 
     @Override
     public void onInterruption(long nanos) {
+        long sinceNanos = nanos - Math.max(0, reconnectNanos - SHORT_WAIT_NANOS);
+        onOutage(interrupted ? Math.max(interruptedNanos, sinceNanos) : sinceNanos);
+    }
+
+    @Override
+    public void onOutage(long nanos) {
         quiet = false;
         interrupted = true;
         interruptedNanos = nanos;

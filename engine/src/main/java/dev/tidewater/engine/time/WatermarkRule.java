@@ -57,6 +57,9 @@ public interface WatermarkRule {
     /** Says that until now the partition may have been out of its senders' reach, so its quiet so far proves nothing. */
     default void onInterruption(long nanos) {}
 
+    /** The same, if Kafka has failed a request, so that senders may be waiting out their own timeouts. */
+    default void onOutage(long nanos) {}
+
     /** Says that a write to its topic has just waited for another second or so, and others may have waited behind that. */
     default void onSlowWrite(long nanos) {}
 

@@ -189,6 +189,9 @@ final class LedgerSimulation extends Simulation {
     private void playInParts() {
         LateParts lateParts = new LateParts(world, cluster.kafka());
         cluster.kafka().observe(lateParts);
+        if (!scenario.faults().isEmpty()) {
+            lateParts.holdOneFor(5 * scenario.settings().failureTimeout().toNanos());
+        }
         cluster.kafka().readFromFollowers();
         fences.listen(event -> {
             if (event instanceof ControlEvent.FeatureLevelRaised) {

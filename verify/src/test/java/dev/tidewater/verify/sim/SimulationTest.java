@@ -66,17 +66,13 @@ class SimulationTest {
 
     @Test
     void recordsInPartsCountOnlyIfEveryPartPrecedesTheFence() {
-        List<PartSituation> missed = new ArrayList<>(List.of(PartSituation.values()));
-        // Few seeds put a fence among a commit's parts, so more are run until one has. All must pass.
-        for (int first = 1; first < 600 && !missed.isEmpty(); first += 60) {
-            Campaign campaign = Campaign.run(SimulatedJob.PARTS, first, 60, CORES, _ -> {});
+        Campaign campaign = Campaign.run(SimulatedJob.PARTS, 1, 60, CORES, _ -> {});
 
-            assertThat(campaign.failures())
-                    .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
-                    .isEmpty();
-            missed.removeIf(situation -> campaign.coverage().count(situation) > 0);
-        }
-        assertThat(missed).isEmpty();
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(List.of(PartSituation.values()))
+                .allMatch(situation -> campaign.coverage().count(situation) > 0);
     }
 
     @Test

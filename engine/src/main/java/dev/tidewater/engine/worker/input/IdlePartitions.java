@@ -47,7 +47,9 @@ final class IdlePartitions {
     void onAnswer(Result<?> read, List<InputQueue> queues, long roundNanos) {
         long nowNanos = loop.nanos();
         for (InputQueue queue : queues) {
-            if (read instanceof Result.Failed || nowNanos - queue.answeredNanos > patienceNanos(roundNanos)) {
+            if (read instanceof Result.Failed) {
+                queue.onOutage(loop.jobNanos());
+            } else if (nowNanos - queue.answeredNanos > patienceNanos(roundNanos)) {
                 queue.onInterruption(loop.jobNanos());
             }
             queue.answeredNanos = nowNanos;
@@ -93,7 +95,7 @@ final class IdlePartitions {
         if (claim.watermark() == WatermarkRule.NONE) {
             claim.queue().onSlowWrite(loop.jobNanos());
         } else {
-            claim.queue().onInterruption(loop.jobNanos());
+            claim.queue().onOutage(loop.jobNanos());
         }
     }
 

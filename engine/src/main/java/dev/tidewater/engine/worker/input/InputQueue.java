@@ -717,6 +717,13 @@ public final class InputQueue implements RangeInput {
         return new Share(batch, indices, beforeEach, afterEach, count, untilOffset);
     }
 
+    void onOutage(long jobNanos) {
+        onInterruption(jobNanos);
+        if (rule != null) {
+            rule.onOutage(jobNanos);
+        }
+    }
+
     private void readAgainLater(InputBatch batch, WatermarkRule clock) {
         retryAtNanos = batch.readNanos() + (clock.holdsBriefly() ? BRIEFLY_HELD_RETRY_NANOS : HELD_RETRY_NANOS);
     }

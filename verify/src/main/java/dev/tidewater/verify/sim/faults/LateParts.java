@@ -14,7 +14,7 @@ import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 
-/** Lands a second copy of a part now and then: among the parts of its own record, or of a later one. */
+/** Lands a second copy of a part now and then: among the parts of its own record, or of a later one. It also holds one up. */
 public final class LateParts implements SimPartition.Observer {
     private static final double ODDS_PER_PART = 0.01;
 
@@ -22,11 +22,26 @@ public final class LateParts implements SimPartition.Observer {
     private final Dice dice;
     private final SimKafka kafka;
     private boolean stopped;
+    private boolean hasHeld;
 
     public LateParts(World world, SimKafka kafka) {
         this.world = world;
         this.dice = world.dice().fork();
         this.kafka = kafka;
+    }
+
+    /** Holds the last part of one commit for so long that its writer is likely to be fenced meanwhile. */
+    public void holdOneFor(long nanos) {
+        kafka.stalls().holdAppends((partition, record) -> {
+            boolean holds = !stopped
+                    && !hasHeld
+                    && partition.topic().equals(Cluster.TOPICS.journal())
+                    && JournalRecord.FORMAT.decode(record) instanceof JournalRecord.Part part
+                    && part.piece().index() == part.piece().count() - 1
+                    && dice.chance(10 * ODDS_PER_PART);
+            hasHeld |= holds;
+            return holds ? nanos : 0;
+        });
     }
 
     public void stop() {

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongBiFunction;
 
 /** Trouble with single partitions, while their brokers serve all others. Each fault returns what ends it. */
 public final class PartitionStalls {
@@ -22,6 +23,7 @@ public final class PartitionStalls {
     private final World world;
     private final Map<Partition, List<Stall>> stalls = new HashMap<>();
     private final Set<Partition> shortOfReplicas = new HashSet<>();
+    private ToLongBiFunction<Partition, byte[]> holds = (_, _) -> 0;
 
     PartitionStalls(World world) {
         this.world = world;
@@ -31,6 +33,15 @@ public final class PartitionStalls {
     public Runnable loseReplicas(Partition partition) {
         shortOfReplicas.add(partition);
         return () -> shortOfReplicas.remove(partition);
+    }
+
+    /** @param nanosOfAppend for how long each append is held up on its way */
+    public void holdAppends(ToLongBiFunction<Partition, byte[]> nanosOfAppend) {
+        holds = nanosOfAppend;
+    }
+
+    long nanosToHold(Partition partition, byte[] record) {
+        return holds.applyAsLong(partition, record);
     }
 
     boolean isShortOfReplicas(Partition partition) {

@@ -131,6 +131,15 @@ public final class SimLog implements Log {
         if (record.length > MAX_APPEND_BYTES) {
             throw new Violation("limits", loop.host() + " appended " + record.length + " bytes to " + partition);
         }
+        long heldNanos = kafka.stalls().nanosToHold(partition, record);
+        if (heldNanos > 0) {
+            loop.runAfter(heldNanos, () -> sendAppend(partition, record, then));
+        } else {
+            sendAppend(partition, record, then);
+        }
+    }
+
+    private void sendAppend(Partition partition, byte[] record, Consumer<Result<Long>> then) {
         world.timeline().observe(record);
         List<Entry> entries = List.of(new Entry(null, record, List.of()));
         Moment sent = clock.moment();
