@@ -16,4 +16,4 @@ Any coordinator's outage would then hold every job, and each would need the righ
 `TimeUnderFaultsTest.whatASenderCouldNotSendWhileItsTopicWasWellIsNotLate` is expected to fail.
 
 ## After a move
-A new owner that has had no request fail waits 20 s, as in d85756c7. So [PC1](bug-PC1-idle-before-senders-reconnect.md) remains if a range moves just after a broker has frozen. With the full 45 s at each move, `ALARMS` seed 275 had not closed its last window 60 s after the faults. The handover should say when the old owner last saw trouble.
+At first every move and every gap between answers began the 45 s again, and `ALARMS` seed 275 had not closed its last window 60 s after the faults. Cutting a new owner's wait to 20 s failed `TimeUnderFaultsTest`. Now the 45 s count from a failed request, or from a new owner's first read. A mere gap between answers costs 20 s, as in d85756c7.

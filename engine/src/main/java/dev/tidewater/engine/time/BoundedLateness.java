@@ -91,6 +91,7 @@ public final class BoundedLateness implements WatermarkRule {
 
     private long inheritedWatermark = NONE;
     private long reconnectNanos;
+    private long firstAnswerNanos = Long.MAX_VALUE;
     private boolean quiet;
     private long quietSinceNanos;
     private boolean interrupted;
@@ -200,6 +201,8 @@ public final class BoundedLateness implements WatermarkRule {
         if (inheritedWatermark != NONE && askedMillis >= EventTime.FIRST_REAL_MILLIS) {
             // A new owner has not seen what became of the last, which an outage of Kafka may have ended.
             if (inheritedWatermark < behind(askedMillis - FRESH_MILLIS)) {
+                long sinceNanos = Math.min(firstAnswerNanos, answeredNanos);
+                onOutage(interrupted ? Math.max(interruptedNanos, sinceNanos) : sinceNanos);
                 onInterruption(answeredNanos);
             }
             inheritedWatermark = NONE;
@@ -211,6 +214,11 @@ public final class BoundedLateness implements WatermarkRule {
         return timeout == null || interrupted || answeredNanos - quietSinceNanos < TimeUnit.NANOSECONDS.convert(timeout)
                 ? NONE
                 : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
+    }
+
+    @Override
+    public void hasBeenAnsweredSince(long nanos) {
+        firstAnswerNanos = nanos;
     }
 
     @Override

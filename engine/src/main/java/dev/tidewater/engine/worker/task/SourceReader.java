@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.VerdictReport;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -104,7 +105,10 @@ final class SourceReader implements TimeLeaps.Surroundings {
 
     @Override
     public boolean isBelieved(long offset) {
-        return queue.hasReadPast(offset) || context.skips().vouchesForTime(siteOf(offset));
+        // Below that level nobody could answer the question.
+        return !context.facilities().features().has(Feature.BELIEVED_TIMES)
+                || queue.hasReadPast(offset)
+                || context.skips().vouchesForTime(siteOf(offset));
     }
 
     @Override
