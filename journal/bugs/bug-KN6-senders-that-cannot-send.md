@@ -16,4 +16,4 @@ Any coordinator's outage would then hold every job, and each would need the righ
 `TimeUnderFaultsTest.whatASenderCouldNotSendWhileItsTopicWasWellIsNotLate` is expected to fail.
 
 ## After a move
-At first every move and every gap between answers began the 45 s again, and `ALARMS` seed 275 had not closed its last window 60 s after the faults. Cutting a new owner's wait to 20 s failed `TimeUnderFaultsTest`. Now the 45 s count from a failed request, or from a new owner's first read. A mere gap between answers costs 20 s, as in d85756c7.
+At first every move and every gap between answers began the 45 s again, and `ALARMS` seed 275 had not closed its last window 60 s after the faults. Cutting a new owner's wait to 20 s failed `TimeUnderFaultsTest`. Now the 45 s count from a failed request, or from when a new owner is given the range. A mere gap between answers costs 20 s, as in d85756c7. So an outage that ends unseen, while a new owner waits for the old one, gets only those 20 s.

@@ -91,7 +91,7 @@ public final class BoundedLateness implements WatermarkRule {
 
     private long inheritedWatermark = NONE;
     private long reconnectNanos;
-    private long firstAnswerNanos = Long.MAX_VALUE;
+    private long grantedNanos = Long.MAX_VALUE;
     private boolean quiet;
     private long quietSinceNanos;
     private boolean interrupted;
@@ -201,7 +201,7 @@ public final class BoundedLateness implements WatermarkRule {
         if (inheritedWatermark != NONE && askedMillis >= EventTime.FIRST_REAL_MILLIS) {
             // A new owner has not seen what became of the last, which an outage of Kafka may have ended.
             if (inheritedWatermark < behind(askedMillis - FRESH_MILLIS)) {
-                long sinceNanos = Math.min(firstAnswerNanos, answeredNanos);
+                long sinceNanos = Math.min(grantedNanos, answeredNanos);
                 onOutage(interrupted ? Math.max(interruptedNanos, sinceNanos) : sinceNanos);
                 onInterruption(answeredNanos);
             }
@@ -217,8 +217,8 @@ public final class BoundedLateness implements WatermarkRule {
     }
 
     @Override
-    public void hasBeenAnsweredSince(long nanos) {
-        firstAnswerNanos = nanos;
+    public void wasGrantedAt(long nanos) {
+        grantedNanos = nanos;
     }
 
     @Override

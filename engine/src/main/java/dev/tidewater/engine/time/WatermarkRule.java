@@ -60,8 +60,8 @@ public interface WatermarkRule {
     /** The same, if Kafka has failed a request, so that senders may be waiting out their own timeouts. */
     default void onOutage(long nanos) {}
 
-    /** Tells when the partition first answered this owner, which may be before its epoch began. An earlier outage was over by then. */
-    default void hasBeenAnsweredSince(long nanos) {}
+    /** Tells when this owner was given the range, which may be long before its epoch began. */
+    default void wasGrantedAt(long nanos) {}
 
     /** Says that a write to its topic has just waited for another second or so, and others may have waited behind that. */
     default void onSlowWrite(long nanos) {}

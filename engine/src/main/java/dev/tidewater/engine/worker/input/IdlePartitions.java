@@ -52,6 +52,7 @@ final class IdlePartitions {
             } else if (nowNanos - queue.answeredNanos > patienceNanos(roundNanos)) {
                 queue.onInterruption(loop.jobNanos());
             }
+            queue.openedJobNanos = Math.min(queue.openedJobNanos, loop.jobNanos() - (nowNanos - queue.answeredNanos));
             queue.answeredNanos = nowNanos;
         }
     }

@@ -97,7 +97,7 @@ public final class InputQueue implements RangeInput {
     private final Deque<Share> shares = new ArrayDeque<>();
     private final ArrivalTimes arrivals = new ArrivalTimes();
     private KeepingUp keepingUp = new KeepingUp();
-    private long firstAnswerJobNanos = Long.MAX_VALUE;
+    long openedJobNanos = Long.MAX_VALUE;
     private @Nullable Checkpoint start;
     private @Nullable WatermarkRule rule;
     private @Nullable AppendTimes appendTimes;
@@ -583,7 +583,6 @@ public final class InputQueue implements RangeInput {
      */
     void offer(InputBatch batch, int namedEpoch) {
         Records records = batch.records();
-        firstAnswerJobNanos = Math.min(firstAnswerJobNanos, batch.readJobNanos());
         keepingUp.onAnswer(!isBehind(), records.endOffset());
         endOffset = Math.max(endOffset, records.endOffset());
         arrivals.onEnd(endOffset, batch.readNanos());
@@ -617,7 +616,7 @@ public final class InputQueue implements RangeInput {
                 queuedBytes += batch.bytes();
             }
         } else if (rule != null && records.count() == 0 && readOffset >= records.endOffset()) {
-            rule.hasBeenAnsweredSince(firstAnswerJobNanos);
+            rule.wasGrantedAt(openedJobNanos);
             idleWatermark = rule.atEnd(batch.askedMillis(), batch.readJobNanos());
         }
     }
