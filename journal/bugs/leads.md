@@ -41,3 +41,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - An export drops `timeless` records and schema verdicts.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
 - A registry that refuses the listing of versions five times, and then stops refusing, can move an output's keys.
+- [KN5's question](../../docs/time.md#one-wrong-time) may be asked of a sound, sparse backlog that has one straggler.
+- Just after `order-join` goes from arrival to stamps, an event may get a later row.
+- Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
+- One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.

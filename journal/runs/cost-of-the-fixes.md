@@ -101,6 +101,17 @@ The host held the processors back for 375 processor-seconds in the first old run
 An earlier comparison, with `2c11d9d9`, had a steady p99 of 419, 532 and 409 ms against 712, 616 and 665. Each run has only about 25 results.
 **A rescale keeps its 500 ms, but the results of this job of several stages come about 0.2 s later.** The benchmark also wants a steady p99 under 500 ms, so it calls its promise broken in all six new runs, and in one of the six old ones. We have not traced which fix costs that.
 
+## The fixes after `d85756c7`
+These are shortened runs of `./tidewater bench moves`, three of each build in turn. Every answer was right.
+
+| p99 added, ms | `d85756c7` | `32c3a76f2` |
+| --- | --- | --- |
+| with no move | 5.5, 11.3, 39.9 | 11.5, 6.8, 5.9 |
+| by the grow | 21.2, 36.7, 30.3 | 25.6, 22.2, 22.8 |
+| by the shrink | 15.1, 10.7, 14.5 | 15.8, 17.2, 35.8 |
+
+**A rescale keeps its 500 ms.** The builds differ by less than the runs with no move do among themselves.
+
 ## Not measured
 We have not measured the other NEXMark queries, a rescale during a backlog, two-core machines, 10 GB a worker, or what [reading each JSON value back](../bugs/bug-TK4-json-without-its-fields.md) costs a job that keeps its state in `JsonCodec`.
 A load with many more misses in a move than these is the likeliest to miss the promise.
