@@ -45,3 +45,8 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - Just after `order-join` goes from arrival to stamps, an event may get a later row.
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
 - One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.
+- With `--keep-savepoints 3`, a controller whose clock went back an hour after savepoint 4 kept 2, 3, 4 and 8, and deleted the newer 5, 6 and 7. Seen once on real processes, with no control.
+- After the controller's clock was a day ahead for 5 s, a job with a schedule went back from a confirmed 3 workers to 2. Seen once, likewise.
+- A publish that times out is now `UNREPLICATED`, but `Routes` doubts a route only on `UNAVAILABLE`. A deposed broker may keep being asked.
+- The limit on waiting moves also refuses `drain`.
+- `certs` once made its directory with mode 0755.

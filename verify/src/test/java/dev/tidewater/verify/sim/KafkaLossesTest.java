@@ -225,10 +225,12 @@ class KafkaLossesTest extends StagedCounts {
     void aBusyRangeGoesBackToItsLastSnapshotAndCountsEachEventOnce() {
         int events = (int) (10 * scenario.settings().snapshotAge().toSeconds());
         count(events);
-        // The last seven events are to follow a snapshot, whenever that comes.
+        // The last seven events are to follow a snapshot.
+        long dueBy = events + 2 * scenario.settings().snapshotAge().toSeconds();
         for (List<String> runs = cluster.store().runs();
                 runs.containsAll(cluster.store().runs());
                 events++) {
+            assertThat((long) events).as("events before the next snapshot").isLessThan(dueBy);
             count(1);
         }
         count(7);

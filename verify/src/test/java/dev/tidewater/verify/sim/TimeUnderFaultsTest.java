@@ -114,7 +114,7 @@ class TimeUnderFaultsTest extends StagedTimes {
         runSeconds(2);
         assertThat(published).containsExactly("out ann", "out ann");
 
-        runSeconds(25);
+        runSeconds(19);
         send("ann", madeMillis + 1);
         runSeconds(2);
         assertThat(published).as("once the partition is really idle").endsWith("late ann");
@@ -321,7 +321,7 @@ class TimeUnderFaultsTest extends StagedTimes {
         runSeconds(5);
         assertThat(published).containsExactly("out ann", "out ann");
 
-        runSeconds(30);
+        runSeconds(27);
         send("ann", madeMillis + 1);
         runSeconds(2);
         assertThat(published).as("once the partition is really idle").endsWith("late ann");
