@@ -50,3 +50,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A publish that times out is now `UNREPLICATED`, but `Routes` doubts a route only on `UNAVAILABLE`. A deposed broker may keep being asked.
 - The limit on waiting moves also refuses `drain`.
 - `certs` once made its directory with mode 0755.
+- `GraphChangeTest.recordsOnTheirWayThroughADroppedStageArriveOnce` leaves it to chance whether records are on their way, and no longer fails if stages stop undrained. Eighteen other cases do. It should hold the records up itself.
