@@ -23,9 +23,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After a restart of 330 workers, the first leading controller lost its place within 15 s.
 
 ## Since d85756c7
-- A clock that is set back after a failed dial may stop `Connection.dialAndSend` from dialling again, since Kafka's backoff is given the wall clock.
-- After a clock is set back, `SavepointScheduler.expire` may delete newer savepoints and keep older ones.
-- A controller's clock that jumps past a schedule's entry may replace a size that was set by hand. A `rescale` to the present size does not count as setting it.
 - `reset-input --to latest` still goes by the high watermark, as in [PC2](bug-PC2-latest-splits-a-transaction.md).
 - A rejected Kafka login may count as "the topic is gone" in `JournalWatch`, `OutputMark` and `LostTails`.
 - Late records of one instant from two partitions may be reordered behind `joinAsOf`, as in [TM1](bug-TM1-marks-reorder-an-instant.md). After a growth, a record there that is on time may overtake its key's late one.
@@ -45,8 +42,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - Just after `order-join` goes from arrival to stamps, an event may get a later row.
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
 - One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.
-- With `--keep-savepoints 3`, a controller whose clock went back an hour after savepoint 4 kept 2, 3, 4 and 8, and deleted the newer 5, 6 and 7. Seen once on real processes, with no control.
-- After the controller's clock was a day ahead for 5 s, a job with a schedule went back from a confirmed 3 workers to 2. Seen once, likewise.
 - A publish that times out is now `UNREPLICATED`, but `Routes` doubts a route only on `UNAVAILABLE`. A deposed broker may keep being asked.
 - The limit on waiting moves also refuses `drain`.
 - `certs` once made its directory with mode 0755.

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Connection {
     private static final long DIAL_CHECK_MILLIS = 10;
 
-    /** NetworkClient times requests by the time of day, which may jump, so the deadlines that count are ours. */
+    /** NetworkClient times whole requests, not silence, so the deadlines that count are ours. */
     static final int BACKSTOP_MILLIS = 3_600_000;
 
     /** A request and who waits for its answer. */
@@ -97,7 +97,7 @@ final class Connection {
     }
 
     boolean isUp() {
-        return client.isReady(node, System.currentTimeMillis());
+        return client.isReady(node, SteadyTime.INSTANCE.milliseconds());
     }
 
     long quietMillis() {
@@ -105,7 +105,7 @@ final class Connection {
     }
 
     void warm() {
-        client.ready(node, System.currentTimeMillis());
+        client.ready(node, SteadyTime.INSTANCE.milliseconds());
     }
 
     void add(Call call) {
@@ -170,7 +170,7 @@ final class Connection {
                             : Answers.refused(describe("rejected this client's credentials: " + denial.getMessage())));
             return;
         }
-        long now = System.currentTimeMillis();
+        long now = SteadyTime.INSTANCE.milliseconds();
         dialling |= client.connectionDelay(node, now) == 0;
         if (client.ready(node, now)) {
             dialling = false;

@@ -27,7 +27,6 @@ import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /** Every connection to every broker, on one selector, and which brokers have lately been trouble. */
@@ -76,12 +75,12 @@ final class Connections implements AutoCloseable {
                 NetworkReceive.UNLIMITED,
                 Selector.NO_IDLE_TIMEOUT_MS,
                 metrics,
-                Time.SYSTEM,
+                SteadyTime.INSTANCE,
                 "tidewater",
                 Map.of(),
                 /* metricsPerConnection= */ false,
                 /* recordTimePerConnection= */ true,
-                ClientUtils.createChannelBuilder(config, Time.SYSTEM, context),
+                ClientUtils.createChannelBuilder(config, SteadyTime.INSTANCE, context),
                 MemoryPool.NONE,
                 context);
         client = new NetworkClient(
@@ -98,7 +97,7 @@ final class Connections implements AutoCloseable {
                 Connection.BACKSTOP_MILLIS,
                 Connection.BACKSTOP_MILLIS,
                 Connection.BACKSTOP_MILLIS,
-                Time.SYSTEM,
+                SteadyTime.INSTANCE,
                 /* discoverBrokerVersions= */ true,
                 versions,
                 context,
@@ -236,7 +235,7 @@ final class Connections implements AutoCloseable {
     /** Sleeps until there is I/O, a timer or a wake-up, and hands out the responses. */
     void poll() {
         // NetworkClient would swallow what a callback throws, so it is given none.
-        for (ClientResponse response : client.poll(timers.takeSleepMillis(), System.currentTimeMillis())) {
+        for (ClientResponse response : client.poll(timers.takeSleepMillis(), SteadyTime.INSTANCE.milliseconds())) {
             byId.get(Integer.parseInt(response.destination())).complete(response);
         }
     }

@@ -10,9 +10,13 @@ import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job takes a savepoint every half minute, and keeps two. */
 class SavepointScheduleTest extends StagedCounts {
@@ -37,6 +41,38 @@ class SavepointScheduleTest extends StagedCounts {
         assertThat(store.list("deleted-savepoint.")).hasSize(2);
         assertThat(catalog.list()).allMatch(entry -> entry.condition() == Catalog.Condition.COMPLETE);
         assertThat(problems()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void itKeepsTheNewestWhateverTheClockSaidWhenEachWasTaken(long skewMillis) throws IOException {
+        Set<SavepointId> taken = new LinkedHashSet<>(ids());
+        for (long skew : List.of(0L, skewMillis, 0L)) {
+            restart(cluster.controllers());
+            cluster.controllers().forEach(controller -> controller.loop().setWallSkewMillis(skew));
+            for (int second = 0; second < 3 * INTERVAL_SECONDS; second++) {
+                pass(1);
+                List<SavepointId> kept = catalog.list().stream()
+                        .filter(entry -> entry.condition() == Catalog.Condition.COMPLETE)
+                        .map(Catalog.Entry::id)
+                        .toList();
+                taken.addAll(kept);
+                assertThat(taken).endsWith(kept.toArray(SavepointId[]::new));
+            }
+        }
+
+        assertThat(taken).hasSizeGreaterThan(8);
+        assertThat(ids()).hasSizeBetween(2, 3);
+    }
+
+    @Test
+    void aClockThatGoesBackALittleDoesNotPutTheNextOff() throws IOException {
+        SavepointId last = ids().getLast();
+
+        cluster.controllers().forEach(controller -> controller.loop().setWallSkewMillis(-1000 * INTERVAL_SECONDS));
+        pass(INTERVAL_SECONDS + 5);
+
+        assertThat(ids().getLast()).isNotEqualTo(last);
     }
 
     @Test

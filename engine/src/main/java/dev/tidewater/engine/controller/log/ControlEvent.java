@@ -179,7 +179,9 @@ public sealed interface ControlEvent {
     record SaveBegun(
             @Field(1) SavepointId id,
             @Field(2) String label,
-            @Field(3) long millis) implements OfSavepoint {}
+            @Field(3) long millis,
+            @Field(value = 340, optional = true) long sequence)
+            implements OfSavepoint {}
 
     @Case(13)
     record SaveCut(@Field(1) int writers, @Field(2) List<Checkpoint> parts) implements OfSavepoint {}
@@ -318,8 +320,9 @@ public sealed interface ControlEvent {
             implements ControlEvent {}
 
     /**
-     * @param sizedMillis when the number of wanted workers last changed
+     * @param sizedMillis when the job was last given a size
      * @param order the nonce of the last order carried out, so that a new leader does not carry out its repeat
+     * @param overruled if a schedule gave the job its size, the last size that anything else did
      */
     record Plan(
             @Field(1) long number,
@@ -327,7 +330,11 @@ public sealed interface ControlEvent {
             @Field(3) long startedMillis,
             @Field(4) int wantedWorkers,
             @Field(5) long sizedMillis,
-            @Field(6) long order) {}
+            @Field(6) long order,
+            @Field(341) Optional<Sizing> overruled) {}
+
+    /** A number of workers, and when it was asked for. */
+    record Sizing(@Field(1) int workers, @Field(2) long millis) {}
 
     /** A new epoch, which succeeds the current epochs that its range overlaps. */
     record Move(

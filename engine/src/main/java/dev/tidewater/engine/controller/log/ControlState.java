@@ -58,7 +58,7 @@ public final class ControlState {
     private final LateCopies repeats = new LateCopies();
     private long version;
     private Optional<JobTopology> layout = Optional.empty();
-    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0);
+    private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0, Optional.empty());
     private Optional<StoreMarker> storeMarker = Optional.empty();
     private Optional<Stop> stop = Optional.empty();
     private Optional<String> chosenInstance = Optional.empty();

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
  * @param writers how many of the job's schemas had been at work by the cut
  * @param parts empty unless it is being copied
  * @param leavesTombstone whether it was taken by a build whose deletions do. Otherwise its absence says nothing
+ * @param sequence see {@link Savepoint#sequence}
  */
 public record LoggedSavepoint(
         @Field(1) SavepointId id,
@@ -32,7 +34,8 @@ public record LoggedSavepoint(
         @Field(5) int writers,
         @Field(6) List<Checkpoint> parts,
         @Field(7) String failure,
-        @Field(value = 53, optional = true) boolean leavesTombstone) {
+        @Field(value = 53, optional = true) boolean leavesTombstone,
+        @Field(value = 340, optional = true) long sequence) {
     private static final int REMEMBERED = 16;
 
     public boolean isUnderWay() {
@@ -52,8 +55,9 @@ public record LoggedSavepoint(
     static void apply(ControlEvent.OfSavepoint event, List<LoggedSavepoint> latest) {
         latest.add(
                 switch (event) {
-                    case ControlEvent.SaveBegun(SavepointId id, String label, long millis) ->
-                        new LoggedSavepoint(id, label, millis, SaveStatus.Phase.CUTTING, 0, List.of(), "", false);
+                    case ControlEvent.SaveBegun(SavepointId id, String label, long millis, long sequence) ->
+                        new LoggedSavepoint(
+                                id, label, millis, SaveStatus.Phase.CUTTING, 0, List.of(), "", false, sequence);
                     case ControlEvent.SaveCut(int writers, List<Checkpoint> parts) ->
                         latest.removeLast().copying(writers, parts);
                     case ControlEvent.PartsSaved(List<Checkpoint> copies) ->
@@ -68,7 +72,7 @@ public record LoggedSavepoint(
 
     private LoggedSavepoint copying(int writersByNow, List<Checkpoint> newParts) {
         return new LoggedSavepoint(
-                id, label, startedMillis, SaveStatus.Phase.COPYING, writersByNow, newParts, "", false);
+                id, label, startedMillis, SaveStatus.Phase.COPYING, writersByNow, newParts, "", false, sequence);
     }
 
     private LoggedSavepoint with(List<Checkpoint> copies) {
@@ -82,6 +86,7 @@ public record LoggedSavepoint(
 
     private LoggedSavepoint ended(Optional<String> why, boolean tombstone) {
         SaveStatus.Phase end = why.isPresent() ? SaveStatus.Phase.FAILED : SaveStatus.Phase.DONE;
-        return new LoggedSavepoint(id, label, startedMillis, end, writers, List.of(), why.orElse(""), tombstone);
+        return new LoggedSavepoint(
+                id, label, startedMillis, end, writers, List.of(), why.orElse(""), tombstone, sequence);
     }
 }

@@ -10,6 +10,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.planning.SizeHistory.Cause;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -45,9 +46,6 @@ final class Autoscaler {
     private final Optional<LoadPolicy> load;
     private final HotSpots hotSpots;
 
-    /** When, by its own clock, this leader first saw that the job's last sizing lies ahead. */
-    private long doubtedSinceMillis = Long.MAX_VALUE;
-
     Autoscaler(LeaderContext context, HeartbeatTracker roster, Plans plans, Loads loads, Scaling scaling) {
         this.loads = loads;
         this.context = context;
@@ -67,7 +65,7 @@ final class Autoscaler {
     }
 
     JobStatus.Capacity capacity() {
-        long now = wallMillis();
+        long now = plans.sizes().nowMillis();
         // A machine that is switched off before its state has landed costs the job a failover.
         long busy = state.members().stream()
                 .filter(member -> member.role() != Role.SPARE && !state.isDismissed(member))
@@ -84,6 +82,7 @@ final class Autoscaler {
 
     private void tick() {
         context.ports().loop().schedule(INTERVAL, this::tick);
+        plans.sizes().compareClocks();
         observe();
         if (state.stop().filter(stop -> stop.stages() > 0).isPresent()) {
             // Its input goes on arriving, but it will process none of it.
@@ -152,35 +151,12 @@ final class Autoscaler {
         load.ifPresent(policy -> policy.observe(context.nanos(), arrivals.arrived(), arrivals.backlog()));
     }
 
-    /**
-     * A change is due if the job has not been sized since. That is in the control log, so a leader makes up for one that was
-     * missed, and never overrules an operator who came after it.
-     */
     private boolean followSchedule() {
-        Optional<Schedule.Change> due = scheduled()
-                .filter(change -> change.atMillis() > sizedMillis())
-                .filter(change -> load.isPresent()
-                        ? change.workers() > candidates.wanted()
-                        : change.workers() != candidates.wanted());
-        due.ifPresent(change -> resize("schedule", change.workers()));
+        Optional<Integer> due = scaling.schedule()
+                .flatMap(plans.sizes()::dueBy)
+                .filter(workers -> load.isPresent() ? workers > candidates.wanted() : workers != candidates.wanted());
+        due.ifPresent(workers -> resize("schedule", Cause.SCHEDULE, workers));
         return due.isPresent();
-    }
-
-    /**
-     * A time that lies ahead says nothing. If the size is the schedule's own for that time, the present entry overrules it. Any
-     * other may be an operator's, and stands until the next entry.
-     */
-    private long sizedMillis() {
-        long logged = state.plan().sizedMillis();
-        if (!plans.isSizedInTheFuture()) {
-            doubtedSinceMillis = Long.MAX_VALUE;
-            return logged;
-        }
-        doubtedSinceMillis = Math.min(doubtedSinceMillis, wallMillis());
-        boolean isScheduled = scaling.schedule()
-                .filter(schedule -> schedule.latest(logged).workers() == candidates.wanted())
-                .isPresent();
-        return isScheduled ? 0 : doubtedSinceMillis;
     }
 
     private boolean followLoad() {
@@ -190,17 +166,17 @@ final class Autoscaler {
         if (advice == candidates.wanted() || (advice < candidates.wanted() && !loads.isSettled())) {
             return false;
         }
-        resize("load", advice);
+        resize("load", Cause.OTHER, advice);
         return true;
     }
 
     /** Spares that are still cold are left for later. A shrink releases first those that cannot commit, rather than give them more. */
-    private void resize(String cause, int wanted) {
+    private void resize(String policy, Cause cause, int wanted) {
         if (wanted > candidates.wanted() && isABrokerSick()) {
             return;
         }
         long sizedMillis = state.plan().sizedMillis();
-        plans.enactWhenIntroduced(() -> {
+        plans.enactWhenIntroduced(cause, () -> {
             List<Term> workers = Stream.of(
                             candidates.staying(),
                             candidates.undrained(candidates.idle(Role.LEAVING, Readiness.WARM)),
@@ -211,12 +187,12 @@ final class Autoscaler {
             boolean overruled = state.plan().sizedMillis() != sizedMillis;
             return overruled || (workers.isEmpty() && !candidates.active().isEmpty())
                     ? Optional.empty()
-                    : Optional.of(plans.proposer().resize(cause + ": rescale to " + wanted, wanted, workers));
+                    : Optional.of(plans.proposer().resize(policy + ": rescale to " + wanted, wanted, workers));
         });
     }
 
     private Optional<Schedule.Change> scheduled() {
-        return scaling.schedule().map(schedule -> schedule.latest(wallMillis()));
+        return scaling.schedule().map(schedule -> schedule.latest(plans.sizes().nowMillis()));
     }
 
     /** Before a job can inherit outputs, a range whose release waits behind a stuck one stands still, though it had been getting on. */
@@ -251,9 +227,5 @@ final class Autoscaler {
                 || roster.reportOf(term)
                         .filter(report -> !report.stuckOutputs().isEmpty())
                         .isPresent();
-    }
-
-    private long wallMillis() {
-        return context.ports().loop().wallMillis();
     }
 }

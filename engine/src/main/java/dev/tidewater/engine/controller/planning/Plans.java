@@ -6,6 +6,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.Placement;
+import dev.tidewater.engine.controller.planning.SizeHistory.Cause;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Amounts;
@@ -30,15 +31,13 @@ final class Plans {
 
     private static final int REMEMBERED_ORDERS = 256;
 
-    /** By which the clocks of two sound controllers may differ. */
-    private static final long MOST_SKEW_MILLIS = 10_000;
-
     private final LeaderContext context;
     private final ControlState state;
     private final Candidates candidates;
     private final Proposer proposer;
     private final ConnectionWarmup introductions;
     private final Holdings holdings;
+    private final SizeHistory sizes;
     private final SharedFailover sharedFailover;
     private final LinkedHashMap<Long, Verdict> verdicts = new LinkedHashMap<>();
     private long lastOrder;
@@ -55,6 +54,7 @@ final class Plans {
         this.state = context.state();
         this.candidates = new Candidates(state, roster);
         this.introductions = introductions;
+        this.sizes = new SizeHistory(context);
         this.holdings = new Holdings(state, roster, loads);
         this.sharedFailover = new SharedFailover(context, roster, holdings);
         this.proposer = new Proposer(
@@ -83,7 +83,8 @@ final class Plans {
         return verdicts.computeIfAbsent(order.nonce(), nonce -> {
             lastOrder = nonce;
             return switch (proposer.of(order.command())) {
-                case Proposal.Change change -> enact(change, true);
+                case Proposal.Change change ->
+                    enact(change, true, order.command() instanceof Command.Rescale ? Cause.RESCALE : Cause.OTHER);
                 case Proposal.Impossible(String reason) -> new Verdict.Refused(reason);
             };
         });
@@ -96,6 +97,10 @@ final class Plans {
      * @return whether this one now waits, or has been enacted
      */
     boolean enactWhenIntroduced(Supplier<Optional<Proposal.Change>> proposal) {
+        return enactWhenIntroduced(Cause.OTHER, proposal);
+    }
+
+    boolean enactWhenIntroduced(Cause cause, Supplier<Optional<Proposal.Change>> proposal) {
         Optional<Proposal.Change> first = introducing ? Optional.empty() : proposal.get();
         first.ifPresent(proposer::remember);
         if (first.isEmpty() || UpgradeRule.enforce(state, first.get()) instanceof Proposal.Impossible) {
@@ -104,7 +109,7 @@ final class Plans {
         introducing = true;
         introductions.make(first.get().layout(), () -> {
             introducing = false;
-            proposal.get().ifPresent(change -> enact(change, false));
+            proposal.get().ifPresent(change -> enact(change, false, cause));
         });
         return true;
     }
@@ -114,9 +119,8 @@ final class Plans {
         return hurried;
     }
 
-    /** Whether the job's last sizing seems to lie well ahead, so that either this clock is wrong or that one was. */
-    boolean isSizedInTheFuture() {
-        return state.plan().sizedMillis() > context.ports().loop().wallMillis() + MOST_SKEW_MILLIS;
+    SizeHistory sizes() {
+        return sizes;
     }
 
     boolean movesAnything(Proposal.Change change) {
@@ -140,9 +144,13 @@ final class Plans {
     }
 
     Verdict enact(Proposal.Change change, boolean inAHurry) {
+        return enact(change, inAHurry, Cause.OTHER);
+    }
+
+    private Verdict enact(Proposal.Change change, boolean inAHurry, Cause cause) {
         hurried = inAHurry;
         return switch (UpgradeRule.enforce(state, change)) {
-            case Proposal.Change safe -> log(safe);
+            case Proposal.Change safe -> log(safe, cause);
             case Proposal.Impossible(String reason) -> new Verdict.Refused(reason);
         };
     }
@@ -154,15 +162,13 @@ final class Plans {
                     new ControlEvent.Move(new Epoch(state.nextEpoch() + moves.size()), tenure.range(), tenure.owner()));
             holdings.expect(moves.getLast());
         }
-        ControlEvent.Plan last = state.plan();
-        long nowMillis = context.ports().loop().wallMillis();
-        ControlEvent.Plan plan = new ControlEvent.Plan(
-                last.number() + 1, reason, nowMillis, last.wantedWorkers(), last.sizedMillis(), lastOrder);
+        int wanted = state.plan().wantedWorkers();
+        ControlEvent.Plan plan = sizes.nextPlan(reason, wanted, wanted, Cause.OTHER, lastOrder);
         LOG.info("Plan {} ({}): {} ranges begin new epochs on the same workers", plan.number(), reason, moves.size());
         context.decisions().decide(new ControlEvent.Planned(plan, List.of(), List.of(), moves, List.of()));
     }
 
-    private Verdict log(Proposal.Change change) {
+    private Verdict log(Proposal.Change change, Cause cause) {
         List<ControlEvent.Move> moves = new ArrayList<>();
         long movedBytes = 0;
         for (Placement placement : change.layout()) {
@@ -175,20 +181,12 @@ final class Plans {
         }
         Set<Term> before = new TreeSet<>(candidates.active());
         Set<Term> after = new TreeSet<>(change.workers());
-        long nowMillis = context.ports().loop().wallMillis();
-        long sizedMillis = state.plan().sizedMillis();
-        long nextSizedMillis = isSizedInTheFuture() ? nowMillis : Math.max(nowMillis, sizedMillis + 1);
-        ControlEvent.Plan plan = new ControlEvent.Plan(
-                state.plan().number() + 1,
-                state.provenance()
-                        .origin()
-                        .filter(_ -> state.plan().number() == 0)
-                        .map(id -> "restore of savepoint " + id)
-                        .orElse(change.reason()),
-                nowMillis,
-                change.wanted(),
-                change.wanted() == candidates.wanted() ? sizedMillis : nextSizedMillis,
-                lastOrder);
+        String reason = state.provenance()
+                .origin()
+                .filter(_ -> state.plan().number() == 0)
+                .map(id -> "restore of savepoint " + id)
+                .orElse(change.reason());
+        ControlEvent.Plan plan = sizes.nextPlan(reason, candidates.wanted(), change.wanted(), cause, lastOrder);
         LOG.info(
                 "Plan {} ({}): {} ranges, {}% of the keys and {} move; {} workers",
                 plan.number(),

@@ -193,7 +193,8 @@ final class PartCopier {
                         .distinct()
                         .toList(),
                 state.requiredLevel(),
-                state.provenance().codecs());
+                state.provenance().codecs(),
+                saving.sequence());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

@@ -41,6 +41,11 @@ public final class SavepointScheduler {
     private Optional<String> refusal = Optional.empty();
     private boolean isExpiring;
 
+    /** The latest savepoint, and when this leader first saw that it had ended. */
+    private Optional<SavepointId> noticed = Optional.empty();
+
+    private long noticedNanos;
+
     public SavepointScheduler(LeaderContext context, SavepointTaker taker, SavepointSchedule schedule) {
         this.context = context;
         this.state = context.state();
@@ -85,9 +90,15 @@ public final class SavepointScheduler {
                 && latest(_ -> true).map(this::isLongAgo).orElse(true);
     }
 
-    /** One that is far in the future counts too, since a wrong clock must not end the schedule. */
+    /** A wrong clock must not put the schedule off. So one that is far in the future counts too, and so does the monotonic clock. */
     private boolean isLongAgo(LoggedSavepoint last) {
-        long millis = Math.abs(context.ports().loop().wallMillis() - last.startedMillis());
+        if (!noticed.equals(Optional.of(last.id()))) {
+            noticed = Optional.of(last.id());
+            noticedNanos = context.nanos();
+        }
+        long millis = Math.max(
+                Math.abs(context.ports().loop().wallMillis() - last.startedMillis()),
+                Duration.ofNanos(context.nanos() - noticedNanos).toMillis());
         return millis >= schedule.interval().toMillis()
                 || (last.phase() == SaveStatus.Phase.FAILED && millis >= LONGEST_WAIT_AFTER_FAILURE.toMillis());
     }

@@ -25,6 +25,7 @@ import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FilePool;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -159,10 +160,17 @@ public final class SavepointTaker {
         cutProblem = "";
         context.decisions()
                 .decide(new ControlEvent.SaveBegun(
-                        id, label, context.ports().loop().wallMillis()));
+                        id, label, context.ports().loop().wallMillis(), nextSequence()));
         // A leader that has been deposed must not pause anything.
         context.decisions().whenDurable(() -> state.savingUnderWay(id).ifPresent(this::carryOn));
         return Optional.empty();
+    }
+
+    private long nextSequence() {
+        Ports ports = context.ports();
+        return state.savings().stream()
+                .mapToLong(earlier -> Savepoint.rank(earlier.sequence(), earlier.startedMillis()) + 1)
+                .reduce(Math.min(ports.loop().wallMillis(), ports.log().nowMillis()), Math::max);
     }
 
     private Optional<String> abandon(SavepointId id) {

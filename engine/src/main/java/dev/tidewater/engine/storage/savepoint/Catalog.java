@@ -86,8 +86,9 @@ public final class Catalog {
         for (Map.Entry<String, Map<String, Long>> objects : objectsById.entrySet()) {
             entries.add(entryOf(new SavepointId(objects.getKey()), objects.getValue(), _ -> pool));
         }
-        entries.sort(Comparator.comparingLong(
-                entry -> entry.manifest().map(Savepoint::takenMillis).orElse(Long.MAX_VALUE)));
+        entries.sort(Comparator.comparingLong(entry -> entry.manifest()
+                .map(it -> Savepoint.rank(it.sequence(), it.takenMillis()))
+                .orElse(Long.MAX_VALUE)));
         return entries;
     }
 

@@ -35,6 +35,8 @@ import java.util.stream.IntStream;
  * @param timeless the records that hung as their time was read, and that some parts may have passed without it
  * @param featureLevel the highest whose features it may hold, and so the lowest that a job can start from it at
  * @param codecs the builds that have been at work, and their codecs' examples
+ * @param sequence rises with each savepoint of a job, whatever its clocks do; 0 if none was recorded. It is never below the time
+ *     of day, so that it compares with those of other jobs, and with {@link #takenMillis} where that has to stand in
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -47,7 +49,8 @@ public record Savepoint(
         @Field(70) Optional<Publisher> publisher,
         @Field(140) List<Timeless> timeless,
         @Field(value = 220, optional = true) int featureLevel,
-        @Field(240) Optional<CodecHistory> codecs) {
+        @Field(240) Optional<CodecHistory> codecs,
+        @Field(value = 340, optional = true) long sequence) {
     public static final WireFormat<Savepoint> FORMAT =
             WireFormat.leveled(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
@@ -71,7 +74,8 @@ public record Savepoint(
                 publisher,
                 List.of(),
                 FeatureLevels.OF_THIS_BUILD.max(),
-                Optional.empty());
+                Optional.empty(),
+                0);
     }
 
     /** Of a job about whose results nothing is known. */
@@ -234,17 +238,44 @@ public record Savepoint(
         return runs().stream().anyMatch(id::isInItsPool);
     }
 
+    /** What savepoints are ordered by. */
+    public static long rank(long sequence, long takenMillis) {
+        return sequence == 0 ? takenMillis : sequence;
+    }
+
     public long bytes() {
         return runs().stream().mapToLong(SstFile::size).sum();
     }
 
     public Savepoint withParts(List<Checkpoint> newParts) {
         return new Savepoint(
-                id, job, label, takenMillis, inputs, writers, newParts, publisher, timeless, featureLevel, codecs);
+                id,
+                job,
+                label,
+                takenMillis,
+                inputs,
+                writers,
+                newParts,
+                publisher,
+                timeless,
+                featureLevel,
+                codecs,
+                sequence);
     }
 
     public Savepoint withCodecs(Optional<CodecHistory> history) {
         return new Savepoint(
-                id, job, label, takenMillis, inputs, writers, parts, publisher, timeless, featureLevel, history);
+                id,
+                job,
+                label,
+                takenMillis,
+                inputs,
+                writers,
+                parts,
+                publisher,
+                timeless,
+                featureLevel,
+                history,
+                sequence);
     }
 }
