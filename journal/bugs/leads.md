@@ -23,18 +23,13 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After a restart of 330 workers, the first leading controller lost its place within 15 s.
 
 ## Since d85756c7
-- `reset-input --to latest` still goes by the high watermark, as in [PC2](bug-PC2-latest-splits-a-transaction.md).
-- A rejected Kafka login may count as "the topic is gone" in `JournalWatch`, `OutputMark` and `LostTails`.
 - Late records of one instant from two partitions may be reordered behind `joinAsOf`, as in [TM1](bug-TM1-marks-reorder-an-instant.md). After a growth, a record there that is on time may overtake its key's late one.
 - [TP2](bug-TP2-timers-left-in-a-join.md) may return if the timers are dropped in one change and the join comes in the next.
 - `GraphDiff.staleRows` ignores a table's intermediate stage that is replaced.
 - An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.
-- Deleting a savepoint deletes its note of `copy-unread`, which an import of it may still need.
 - A broadcast table's index that forgets deleted keys also drops their `broadcast-row-lingers` warnings.
 - A dry call takes a pending schema for acceptance.
-- `Admissions.freeJournal` picks the lowest free partition even if that is offline.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
-- A lost note of a stop is not written again, and a flipped bit in the copy of the control log goes unnoticed.
 - An export drops `timeless` records and schema verdicts.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
 - A registry that refuses the listing of versions five times, and then stops refusing, can move an output's keys.
@@ -42,7 +37,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - Just after `order-join` goes from arrival to stamps, an event may get a later row.
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
 - One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.
-- A publish that times out is now `UNREPLICATED`, but `Routes` doubts a route only on `UNAVAILABLE`. A deposed broker may keep being asked.
-- The limit on waiting moves also refuses `drain`.
-- `certs` once made its directory with mode 0755.
 - `GraphChangeTest.recordsOnTheirWayThroughADroppedStageArriveOnce` leaves it to chance whether records are on their way, and no longer fails if stages stop undrained. Eighteen other cases do. It should hold the records up itself.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tidewater.adapters.transport.FreePorts;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -14,6 +16,9 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,27 +30,35 @@ class StartAmongTransactionsIT {
     @TempDir
     Path directory;
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itBeginsWhereAReaderOfCommittedRecordsWould(boolean byTime) throws Exception {
-        int port = FreePorts.reserve();
-        StockKafka kafka = new StockKafka("127.0.0.1:" + port);
-        try (Run _ = Run.tidewater(
-                        "broker",
-                        "--dir",
-                        directory.resolve("broker"),
-                        "--port",
-                        port,
-                        "--controller-port",
-                        FreePorts.reserve(),
-                        "--set=transaction.state.log.num.partitions=1");
-                Admin admin = kafka.admin();
-                var producer = kafka.producer(Map.of("transactional.id", "sender", "transaction.timeout.ms", 600_000));
-                TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+    private final int port = FreePorts.reserve();
+    private final StockKafka kafka = new StockKafka("127.0.0.1:" + port);
+
+    @AutoClose
+    private Run broker;
+
+    @BeforeEach
+    void startKafka() throws Exception {
+        broker = Run.tidewater(
+                "broker",
+                "--dir",
+                directory.resolve("broker"),
+                "--port",
+                port,
+                "--controller-port",
+                FreePorts.reserve(),
+                "--set=transaction.state.log.num.partitions=1");
+        try (Admin admin = kafka.admin()) {
             admin.createTopics(List.of(new NewTopic("readings", 1, (short) 1)))
                     .all()
                     .get();
-            producer.initTransactions();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itBeginsWhereAReaderOfCommittedRecordsWould(boolean byTime) throws Exception {
+        try (var producer = transactionalProducer();
+                TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             for (int hour = 1; hour <= 3; hour++) {
                 producer.beginTransaction();
                 send(producer, hour);
@@ -54,20 +67,55 @@ class StartAmongTransactionsIT {
             producer.beginTransaction();
             send(producer, 4);
 
-            cluster.upCold(
-                            "--job=metering",
-                            "--workers=1",
-                            "--partitions=1",
-                            "--worker-heap=256m",
-                            "--bootstrap=127.0.0.1:" + port,
-                            "--start=" + (byTime ? timeOf(3) : "latest"))
-                    .succeeds();
+            start(cluster, byTime ? timeOf(3) : "latest").succeeds();
             send(producer, 5);
             producer.commitTransaction();
 
             await().atMost(Run.PATIENCE).until(() -> metersIn(kafka).contains("5"));
             assertThat(String.join(" ", metersIn(kafka))).isEqualTo(byTime ? "3 4 5" : "4 5");
         }
+    }
+
+    @Test
+    void aTimeThatLiesBeyondAnOpenTransactionIsFoundOnceThatEnds() throws Exception {
+        try (var producer = transactionalProducer();
+                var plain = kafka.producer(Map.of());
+                TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            producer.beginTransaction();
+            send(producer, 1);
+            send(plain, 2);
+            send(plain, 3);
+
+            Run up = start(cluster, timeOf(3));
+            await().atMost(Run.PATIENCE)
+                    .ignoreExceptions()
+                    .untilAsserted(() -> assertThat(controllersLog()).containsAnyOf("is still open", "Plan 1"));
+            producer.commitTransaction();
+            up.succeeds();
+
+            await().atMost(Run.PATIENCE).until(() -> metersIn(kafka).contains("3"));
+            assertThat(metersIn(kafka)).containsExactly("3");
+        }
+    }
+
+    private String controllersLog() throws IOException {
+        return Files.readString(directory.resolve("cluster/logs/c1.log"));
+    }
+
+    private KafkaProducer<byte[], byte[]> transactionalProducer() {
+        var producer = kafka.producer(Map.of("transactional.id", "sender", "transaction.timeout.ms", 600_000));
+        producer.initTransactions();
+        return producer;
+    }
+
+    private Run start(TestCluster cluster, Object start) {
+        return cluster.upCold(
+                "--job=metering",
+                "--workers=1",
+                "--partitions=1",
+                "--worker-heap=256m",
+                "--bootstrap=127.0.0.1:" + port,
+                "--start=" + start);
     }
 
     private static void send(KafkaProducer<byte[], byte[]> producer, int hour) throws Exception {

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Result;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -60,6 +61,7 @@ final class Answers {
             case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID -> Result.Fault.OUT_OF_SEQUENCE;
             case MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE, INVALID_RECORD -> Result.Fault.BATCH_REFUSED;
             case UNKNOWN_SERVER_ERROR, BROKER_NOT_AVAILABLE, OFFSET_OUT_OF_RANGE -> Result.Fault.UNAVAILABLE;
+            case Errors _ when error.exception() instanceof AuthorizationException -> Result.Fault.DENIED;
             default ->
                 error.exception() instanceof RetriableException ? Result.Fault.UNAVAILABLE : Result.Fault.REFUSED;
         };

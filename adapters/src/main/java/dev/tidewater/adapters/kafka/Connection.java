@@ -167,7 +167,9 @@ final class Connection {
                                     connected
                                             ? "closed the connection during the handshake; check security.protocol"
                                             : "cannot be reached"))
-                            : Answers.refused(describe("rejected this client's credentials: " + denial.getMessage())));
+                            : Result.failed(
+                                    Result.Fault.DENIED,
+                                    describe("rejected this client's credentials: " + denial.getMessage())));
             return;
         }
         long now = SteadyTime.INSTANCE.milliseconds();

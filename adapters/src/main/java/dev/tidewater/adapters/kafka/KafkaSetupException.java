@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
 /** Kafka cannot be used as it stands. The message is one line, meant for the person who started the job. */
 public final class KafkaSetupException extends RuntimeException {
     KafkaSetupException(String message) {
@@ -22,5 +24,11 @@ public final class KafkaSetupException extends RuntimeException {
                             + " not like MODULE required username=\"NAME\" password=\"PASSWORD\";");
         }
         return new KafkaSetupException("The Kafka client settings cannot be used: " + root.getMessage(), failure);
+    }
+
+    public boolean isMissingTopic() {
+        return getCause() instanceof KafkaSetupException inner
+                ? inner.isMissingTopic()
+                : getCause() instanceof UnknownTopicOrPartitionException;
     }
 }

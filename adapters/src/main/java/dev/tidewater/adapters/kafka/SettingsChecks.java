@@ -54,8 +54,8 @@ final class SettingsChecks {
                 topic,
                 then,
                 (broker, replicas, _) -> describe(broker, topic, settings -> {
-                    boolean hidden =
-                            settings instanceof Result.Failed<?> failed && failed.fault() == Result.Fault.REFUSED;
+                    boolean hidden = settings instanceof Result.Failed<?> failed
+                            && (failed.fault() == Result.Fault.DENIED || failed.fault() == Result.Fault.REFUSED);
                     then.accept(
                             hidden
                                     ? Result.ok(replicas == 1)

@@ -12,6 +12,7 @@ import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -121,7 +122,10 @@ class KafkaFailoverIT {
                     out.toArray(),
                     Compression.QUICK,
                     kafka.log.nowMillis(),
-                    repeating(this::publish, done -> acknowledged++));
+                    repeating(
+                            EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.UNREPLICATED, Result.Fault.NOT_SENT),
+                            this::publish,
+                            done -> acknowledged++));
         }
 
         private void read() {
@@ -154,15 +158,14 @@ class KafkaFailoverIT {
         }
 
         private <T> Consumer<Result<T>> repeating(Runnable again, Consumer<T> onValue) {
+            return repeating(EnumSet.of(Result.Fault.UNAVAILABLE), again, onValue);
+        }
+
+        private <T> Consumer<Result<T>> repeating(EnumSet<Result.Fault> allowed, Runnable again, Consumer<T> onValue) {
             return result -> {
                 switch (result) {
                     case Result.Ok<T> ok -> onValue.accept(ok.value());
-                    case Result.Failed<T> failed ->
-                        check(
-                                failed.fault() == Result.Fault.UNAVAILABLE
-                                        || failed.fault() == Result.Fault.UNREPLICATED
-                                        || failed.fault() == Result.Fault.NOT_SENT,
-                                failed.toString());
+                    case Result.Failed<T> failed -> check(allowed.contains(failed.fault()), failed.toString());
                 }
                 kafka.loop.schedule(Duration.ofMillis(5), again);
             };

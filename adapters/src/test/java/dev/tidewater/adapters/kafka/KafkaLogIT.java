@@ -417,7 +417,7 @@ class KafkaLogIT extends LogContract {
         ByteWriter out = new ByteWriter(64);
         OutputRecords.write(
                 out, new OutputRecords.Entry(null, "v".getBytes(UTF_8), List.of(new Header("reason", "späť"))));
-        valueOf(this.<Position>settle(then ->
+        valueOf(settlePublish(then ->
                 log().publish(partition, producerId, 0, 1, out.toArray(), Compression.QUICK, log().nowMillis(), then)));
 
         Map<String, Object> config = new HashMap<>(kafka.config);

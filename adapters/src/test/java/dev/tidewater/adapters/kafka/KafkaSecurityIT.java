@@ -150,7 +150,7 @@ class KafkaSecurityIT {
         try (KafkaLog log = KafkaLog.connect(config, Runnable::run);
                 KafkaTopics admin = KafkaTopics.connect(config)) {
             assertThat(call(log::newProducerId)).isInstanceOfSatisfying(Result.Failed.class, failed -> {
-                assertThat(failed.fault()).isEqualTo(Result.Fault.REFUSED);
+                assertThat(failed.fault()).isEqualTo(Result.Fault.DENIED);
                 assertThat(failed.detail()).contains("credentials").doesNotContain("horse");
             });
             assertThatThrownBy(() -> admin.requirePresent(new Topics("any"), List.of()))

@@ -15,7 +15,7 @@ public record OutputMark(
         @Field(2) TopicId topicId,
         @Field(3) long offsets) {
 
-    /** A topic that does not exist, or may not be described, counts as one that has had no records. */
+    /** A topic that does not exist counts as one that has had no records. */
     public static void read(Log log, String topic, Consumer<Result<OutputMark>> then) {
         log.describeTopic(topic, result -> {
             switch (result) {

@@ -41,8 +41,10 @@ public sealed interface Result<T> {
         STAMP_REFUSED,
         /** Only from {@link Log#publish}: the batch was not sent, and needs evidence and a floor from after this answer. */
         OUTDATED,
-        /** Trying again will not help until somebody acts: a missing topic, no permission, an offset past the end. */
+        /** Trying again will not help until somebody acts: a missing topic, an offset past the end. */
         REFUSED,
+        /** Kafka rejects this client's login, or withholds a right. That says nothing of what was asked about. */
+        DENIED,
         /** The record at this offset of a topic between stages was written by another client. */
         FOREIGN
     }

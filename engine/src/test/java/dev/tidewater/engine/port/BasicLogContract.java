@@ -184,7 +184,7 @@ public abstract class BasicLogContract extends LogCalls {
         OutputRecords.write(out, new byte[0], "w".repeat(300).getBytes(UTF_8));
 
         long before = nowMillis();
-        valueOf(this.<Position>settle(then -> log().publish(
+        valueOf(settlePublish(then -> log().publish(
                         partition, producer, 0, 3, out.toArray(), Log.Compression.QUICK, log().nowMillis(), then)));
 
         assertThat(readToEnd(partition, 0))

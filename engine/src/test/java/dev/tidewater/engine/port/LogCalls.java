@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
@@ -38,17 +39,20 @@ public abstract class LogCalls {
 
     /** Repeats a call while it is unavailable, as the engine does. */
     protected final <T> Result<T> settle(Consumer<Consumer<Result<T>>> call) {
+        return repeatOn(EnumSet.of(Result.Fault.UNAVAILABLE), call);
+    }
+
+    /** The same for a publish, which alone has two more faults that may pass. */
+    protected final Result<Position> settlePublish(Consumer<Consumer<Result<Position>>> call) {
+        return repeatOn(EnumSet.of(Result.Fault.UNAVAILABLE, Result.Fault.UNREPLICATED, Result.Fault.NOT_SENT), call);
+    }
+
+    private <T> Result<T> repeatOn(EnumSet<Result.Fault> passing, Consumer<Consumer<Result<T>>> call) {
         Result<T> result = await(start(call));
-        for (int attempt = 1; attempt < ATTEMPTS && mayPass(result); attempt++) {
+        for (int attempt = 1; attempt < ATTEMPTS && passing.contains(faultOf(result)); attempt++) {
             result = await(start(call));
         }
         return result;
-    }
-
-    private static boolean mayPass(Result<?> result) {
-        return faultOf(result) == Result.Fault.UNAVAILABLE
-                || faultOf(result) == Result.Fault.UNREPLICATED
-                || faultOf(result) == Result.Fault.NOT_SENT;
     }
 
     protected static <T> T valueOf(Result<T> result) {
@@ -98,7 +102,7 @@ public abstract class LogCalls {
     }
 
     protected final Result<Position> publish(Partition partition, long producerId, int sequence, String... values) {
-        return settle(then -> log().publish(
+        return settlePublish(then -> log().publish(
                         partition,
                         producerId,
                         sequence,
@@ -111,7 +115,7 @@ public abstract class LogCalls {
 
     /** Publishes the first record of a producer id. */
     protected final Result<Position> publishFirst(Log log, Partition partition, long producerId) {
-        return settle(then -> log.publish(
+        return settlePublish(then -> log.publish(
                 partition, producerId, 0, 1, outputs("first"), Log.Compression.QUICK, log.nowMillis(), then));
     }
 

@@ -186,7 +186,7 @@ public abstract class LogContract extends BasicLogContract {
 
         Position floor = valueOf(this.<Position>settle(then -> ahead.estimateEnd(partition, then)));
         for (int sent = 0; sent < 2 && faultOf(answer) != null; sent++) {
-            answer = settle(then -> ahead.publish(
+            answer = settlePublish(then -> ahead.publish(
                     partition,
                     producer,
                     0,
@@ -235,7 +235,7 @@ public abstract class LogContract extends BasicLogContract {
         long producer = newProducerId();
         ByteWriter record = new ByteWriter(64);
         OutputRecords.write(record, new byte[1], new byte[1]);
-        return settle(then -> client.publish(
+        return settlePublish(then -> client.publish(
                 partition, producer, 0, 1, record.toArray(), Log.Compression.QUICK, client.nowMillis(), binding, then));
     }
 
@@ -331,7 +331,7 @@ public abstract class LogContract extends BasicLogContract {
                 .toArray(String[]::new);
         byte[] records = outputs(values);
         int limit = BATCH_HEADER_BYTES + log().tightBytes(values.length, records);
-        Supplier<Result<Position>> publish = () -> settle(then -> log().publish(
+        Supplier<Result<Position>> publish = () -> settlePublish(then -> log().publish(
                         partition,
                         producer,
                         0,

@@ -252,7 +252,7 @@ public abstract class OperatedLogContract extends LogCalls {
         Partition partition = readable(operator().createCompactedTopic());
         long producer = newProducerId();
 
-        Result<Position> result = settle(then -> log().publish(
+        Result<Position> result = settlePublish(then -> log().publish(
                         partition, producer, 0, 1, withoutKey("v"), Log.Compression.QUICK, log().nowMillis(), then));
 
         assertThat(faultOf(result)).isEqualTo(Result.Fault.BATCH_REFUSED);

@@ -66,7 +66,7 @@ final class WorkerCommand implements Callable<Integer> {
     private Duration drainTimeout = Duration.ofMinutes(3);
 
     // Lets new code be checked before its topics exist, so that a refused upgrade leaves none behind. Off by default,
-    // since a missing topic is otherwise a mistake that should be reported at once. Turn it on for the first worker
+    // since a worker then waits for its topics, and checks them, before it joins. Turn it on for the first worker
     // of an upgrade that adds an output, as the upgrade command does. No gain was measured. See
     // journal/bugs/bug-K22-five-defects-for-a-new-user.md.
     @Option(

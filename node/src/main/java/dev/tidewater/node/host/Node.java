@@ -150,7 +150,7 @@ public final class Node {
         Services.awaitKafka(config, api::waitsFor);
         Services.awaitController(config, api::waitsFor);
         if (!awaitOutputs) {
-            Services.prepareTopics(config, Optional.empty(), OptionalInt.empty(), api::waitsFor);
+            Services.awaitTopics(config, api::waitsFor);
         }
         KafkaLog log = Services.openLog(config, loop);
         log.readNearby(config.loaded().topics(), config.job());

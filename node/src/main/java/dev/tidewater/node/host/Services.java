@@ -123,13 +123,27 @@ public final class Services {
         return KafkaLog.connect(config.kafka().clientConfig(), loop);
     }
 
-    /** A controller listens only once the topics exist, so after this a missing topic is not a matter of time. */
     static void awaitController(NodeConfig config, Consumer<Optional<String>> waitsFor) {
         await(
                 waitsFor,
                 () -> anyListens(config.controllers())
                         ? Optional.empty()
                         : Optional.of("no controller listens at " + Endpoint.join(config.controllers())));
+    }
+
+    /** A controller that listens may still have the old graph, while another has yet to create the new one's topics. */
+    static void awaitTopics(NodeConfig config, Consumer<Optional<String>> waitsFor) {
+        await(waitsFor, () -> {
+            try {
+                prepareTopics(config, Optional.empty(), OptionalInt.empty(), waitsFor);
+                return Optional.empty();
+            } catch (ProblemException e) {
+                if (e.getCause() instanceof KafkaSetupException cause && cause.isMissingTopic()) {
+                    return Optional.of(String.valueOf(e.getMessage()));
+                }
+                throw e;
+            }
+        });
     }
 
     /** Throws if a topic is missing, unless there is a number of partitions to create it with. */

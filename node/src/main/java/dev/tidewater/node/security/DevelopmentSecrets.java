@@ -5,6 +5,7 @@ import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Membership;
 import dev.tidewater.adapters.tls.Pem;
 import dev.tidewater.node.problem.ProblemException;
+import dev.tidewater.node.setup.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ public final class DevelopmentSecrets {
         if (files.keySet().stream().anyMatch(file -> Files.exists(directory.resolve(file)))) {
             throw new ProblemException(directory + " has secrets that nodes may be using; name a new directory");
         }
-        Files.createDirectories(directory);
+        PrivateFiles.create(directory);
         var ownerOnly = PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
         for (Map.Entry<String, String> file : files.entrySet()) {
             Files.writeString(Files.createFile(directory.resolve(file.getKey()), ownerOnly), file.getValue());

@@ -50,7 +50,7 @@ final class SavepointCopy {
         }
         Optional<Savepoint> present = catalog.find(id).flatMap(Catalog.Entry::manifest);
         long sent = present.isPresent() ? mend(present.get()) : create();
-        new FinishedCopies(source).copyTo(target, id);
+        new FinishedCopies(source).copyTo(target);
         if (catalog.find(id)
                 .filter(entry -> entry.condition() == Catalog.Condition.COMPLETE)
                 .isEmpty()) {

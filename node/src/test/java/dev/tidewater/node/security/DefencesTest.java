@@ -211,6 +211,12 @@ class DefencesTest {
         assertThatThrownBy(secrets::check).isInstanceOf(ProblemException.class).hasMessageContaining(complaint);
     }
 
+    @Test
+    void aNewDirectoryOfSecretsIsClosedToOthers() throws IOException {
+        assertThat(Files.getPosixFilePermissions(newSecrets("job").directory()))
+                .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
+
     @ParameterizedTest
     @CsvSource({"tls.key", "tls.crt", "ca.crt", "read.token", "operate.token"})
     void aBadFileIsNamedAndNotQuoted(String file) throws IOException {

@@ -2,13 +2,16 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimTransaction;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +58,28 @@ class CompactedInputTest extends StagedCounts {
         pass(10);
 
         assertThat(counts()).containsExactly(1L, 2L, 1L, 3L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aResetToTheLatestKeepsAllOfATransactionThatIsOpen() {
+        startAndCountTwo();
+        cluster.workers().forEach(Machine::kill);
+        count(3);
+        only(INPUT).compactByKey();
+        cluster.workers().forEach(cluster::boot);
+        pass(60);
+        Entry event = new Entry(Codecs.STRING.encode("key"), Codecs.STRING.encode("count"), List.of());
+        SimTransaction transaction = new SimTransaction(world, only(INPUT));
+        transaction.send(event);
+        pass(1);
+
+        assertThat(order(new Remedy.ResetInput("", true, List.of())).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        transaction.send(event);
+        transaction.commit();
+        pass(10);
+
+        assertRight(4);
         assertThat(problems()).isEmpty();
     }
 

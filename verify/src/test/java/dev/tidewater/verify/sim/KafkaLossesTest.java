@@ -160,6 +160,23 @@ class KafkaLossesTest extends StagedCounts {
         assertRight(3);
     }
 
+    @Test
+    void aCopyOfTheControlLogWithAFlippedBitIsMadeAgain() throws IOException {
+        pass(30);
+        String name = copies().getFirst();
+        byte[] damaged = cluster.store().bytesOf(name).orElseThrow().clone();
+        damaged[damaged.length / 2] ^= 1;
+        cluster.store().names().remove(name);
+        cluster.store().connect("rot").upload(name, new OneFile(damaged), damaged.length);
+        pass(90);
+
+        recoverFromAnEmptyControlLog();
+        count(1);
+
+        assertRight(3);
+        assertThat(refusal()).startsWith("[Ok");
+    }
+
     private String refusal() {
         List<Result<JobStatus>> answers = new ArrayList<>();
         cluster.connect(new SimLoop(world, "asker")).status(answers::add);

@@ -19,16 +19,23 @@ final class LogTap {
     private LogTap() {}
 
     /** @param passes is given a method's name and arguments. A call that it does not pass times out after a second */
-    @SuppressWarnings("unchecked")
     static Ports around(Ports ports, BiPredicate<String, Object[]> passes) {
+        return failing(ports, passes, Result.failed(Result.Fault.UNAVAILABLE, "timed out"));
+    }
+
+    /** The chosen calls reach a broker that rejects the login. */
+    static Ports denying(Ports ports, BiPredicate<String, Object[]> isDenied) {
+        return failing(ports, isDenied.negate(), Result.failed(Result.Fault.DENIED, "wrong credentials"));
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Ports failing(Ports ports, BiPredicate<String, Object[]> passes, Result<?> failure) {
         return through(ports, (_, method, arguments) -> {
             if (passes.test(method.getName(), arguments)) {
                 return method.invoke(ports.log(), arguments);
             }
             Consumer<Result<?>> then = (Consumer<Result<?>>) arguments[arguments.length - 1];
-            ports.loop()
-                    .schedule(
-                            Timeline.SECONDS, () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, "timed out")));
+            ports.loop().schedule(Timeline.SECONDS, () -> then.accept(failure));
             return null;
         });
     }

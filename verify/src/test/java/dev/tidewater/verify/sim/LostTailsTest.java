@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -228,6 +229,27 @@ class LostTailsTest extends StagedCounts {
 
         assertReported("lost the last commits in the journal of w1 (counts-0 has 1 of their records)");
         accept();
+    }
+
+    @Test
+    void anOutputWhoseBrokerRejectsTheLoginIsWaitedForAndThenAskedLater() {
+        AtomicBoolean isDenied = new AtomicBoolean(true);
+        cluster.tap((_, ports) -> LogTap.denying(
+                ports,
+                (_, arguments) -> isDenied.get()
+                        && arguments != null
+                        && arguments[0] instanceof Partition partition
+                        && partition.topic().equals(COUNTS.topic())
+                        && arguments[arguments.length - 1] instanceof Consumer));
+        loseACommitWhileTheOutputIsOffline().run();
+        assertReported(AWAITED_OUTPUT);
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(60);
+
+        isDenied.set(false);
+        pass(60);
+
+        assertReported("lost the last commits in the journal of w1 (counts-0 has 1 of their records)");
     }
 
     @Test

@@ -43,17 +43,37 @@ class OvertakingOrdersTest extends StagedFleet {
     void movesDoNotQueueWithoutEndBehindAWorkerThatCannotHandOver() {
         startUnderLoad(1, 1);
         Runnable resume = ownerOf(HOT_KEY).loop().pause();
-        List<Result<Verdict>> verdicts = new ArrayList<>();
-        for (int turn = 0; turn < 100; turn++) {
-            operator.client().command(new Command.Rescale(2 - turn % 2), verdicts::add);
-            world.timeline().runFor(3 * MILLIS);
-        }
+        List<Result<Verdict>> verdicts = flap();
         resume.run();
         pass(20);
 
         assertThat(verdicts.toString()).contains("earlier moves of the same keys are waiting");
         assertThat(verdictOn(new Command.Rescale(1))).isInstanceOf(Verdict.Planned.class);
         assertEveryEventIsAnswered();
+    }
+
+    @Test
+    void aWorkerCanBeDrainedAlthoughRescalesAreRefusedForTheirQueue() {
+        startUnderLoad(1, 2);
+        Machine slow = ownerOf(HOT_KEY);
+        Runnable resume = slow.loop().pause();
+        assertThat(flap().toString()).contains("earlier moves of the same keys are waiting");
+
+        assertThat(verdictOn(new Command.Drain(slow.workerId()))).isInstanceOf(Verdict.Planned.class);
+        resume.run();
+        pass(20);
+
+        assertThat(activeWorkers()).doesNotContain(slow);
+        assertEveryEventIsAnswered();
+    }
+
+    private List<Result<Verdict>> flap() {
+        List<Result<Verdict>> verdicts = new ArrayList<>();
+        for (int turn = 0; turn < 100; turn++) {
+            operator.client().command(new Command.Rescale(2 - turn % 2), verdicts::add);
+            world.timeline().runFor(3 * MILLIS);
+        }
+        return verdicts;
     }
 
     private Verdict verdictOn(Command command) {

@@ -56,6 +56,17 @@ class StopAtSavepointTest extends StagedTallies {
     }
 
     @Test
+    void aNoteOfTheStopThatTheStoreLosesIsWrittenAgain() {
+        complete(begin(true));
+        assertThat(cluster.store().names().removeIf(name -> name.contains(".stopped.")))
+                .isTrue();
+
+        world.timeline().runFor(30 * Timeline.SECONDS);
+
+        assertThat(cluster.store().names()).anyMatch(name -> name.contains(".stopped."));
+    }
+
+    @Test
     void aStopOutlastsTheRecoveryOfTheControlLogFromAnOlderCopy() {
         SavepointId id = begin(true);
         while (!cluster.store().names().contains("savepoint." + id + ".manifest")) {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The store's note that a job has stopped for good. It is there before another job can take over, so it binds a job whose
@@ -21,6 +22,10 @@ public final class StopNotes {
     public static Optional<SavepointId> find(ObjectStore store, String instance) throws IOException {
         String prefix = prefixOf(instance);
         return store.list(prefix).stream().findFirst().map(name -> new SavepointId(name.substring(prefix.length())));
+    }
+
+    public static boolean isAmong(Set<String> names, String instance) {
+        return names.stream().anyMatch(name -> name.startsWith(prefixOf(instance)));
     }
 
     private static String prefixOf(String instance) {

@@ -43,6 +43,9 @@ public final class Admissions {
     private final GraphLobby lobby;
     private final Obstacle obstacle;
 
+    /** The journal partitions that have not answered since the last admission. */
+    private final BitSet failedJournals = new BitSet();
+
     /** The journal partition that is set aside for each worker that is being admitted, by its id. */
     private final Map<String, Integer> underWay = new HashMap<>();
 
@@ -146,8 +149,18 @@ public final class Admissions {
         return join.info().featureLevels().obstacleAt(context.state().requiredLevel());
     }
 
+    /** The lowest that has not just failed. Once all have, they are tried again, since an outage must not make the topic grow. */
     private int freeJournal() {
-        return takenJournals().nextClearBit(0);
+        BitSet shunned = takenJournals();
+        int lowest = shunned.nextClearBit(0);
+        shunned.or(failedJournals);
+        if (shunned.nextClearBit(0) < journals) {
+            return shunned.nextClearBit(0);
+        }
+        if (lowest < journals) {
+            failedJournals.clear();
+        }
+        return lowest;
     }
 
     private BitSet takenJournals() {
@@ -177,6 +190,7 @@ public final class Admissions {
                     if (extent instanceof Result.Failed) {
                         // The topic may have been replaced by a smaller one.
                         journals = 0;
+                        failedJournals.set(journal);
                     }
                     if (extent instanceof Result.Ok<Log.Extent>(Log.Extent found)
                             && producer instanceof Result.Ok<Long>(Long producerId)
@@ -196,6 +210,7 @@ public final class Admissions {
                                 partition.topicId());
                         LOG.info("Admitted {} at {} as term {}", id, join.info().address(), admission.term());
                         lastAdmissionNanos = context.nanos();
+                        failedJournals.clear();
                         obstacle.clear();
                         context.decisions()
                                 .decide(new ControlEvent.Admitted(admission, join.code(), join.timeoutMillis()));

@@ -48,6 +48,9 @@ final class Proposer {
     /** Keys pass through each planned epoch in turn, and every grant lists all the earlier ones, so a long queue is very dear to work off. */
     private static final int MOST_WAITING_EPOCHS = 32;
 
+    /** Other orders must not use up the queue, since a machine that is to be switched off cannot wait. */
+    private static final int ROOM_FOR_DRAINS = 8;
+
     private final ControlState state;
     private final HeartbeatTracker roster;
     private final Candidates candidates;
@@ -80,8 +83,9 @@ final class Proposer {
     Proposal of(Command command) {
         return switch (command) {
             case Command _
-            when mostWaitingEpochs() >= MOST_WAITING_EPOCHS ->
-                new Proposal.Impossible(MOST_WAITING_EPOCHS + " earlier moves of the same keys are waiting for one"
+            when mostWaitingEpochs()
+                    >= MOST_WAITING_EPOCHS + (command instanceof Command.Drain ? ROOM_FOR_DRAINS : 0) ->
+                new Proposal.Impossible(mostWaitingEpochs() + " earlier moves of the same keys are waiting for one"
                         + " worker to hand them over; see the status, and try again when they have begun");
             case Command.Rescale(int workers) -> rescale(workers);
             case Command.Drain(String worker) when findAlive(worker).isEmpty() -> nothingToDrain(worker);

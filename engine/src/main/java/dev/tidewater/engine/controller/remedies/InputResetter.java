@@ -37,6 +37,9 @@ final class InputResetter {
 
     private record Target(int partition, Loss loss) {}
 
+    /** @param end the one that was asked for, unless offsets are given */
+    private record Bounds(Log.Extent extent, long end) {}
+
     private final LeaderContext context;
     private final ControlState state;
     private final InputResets resets;
@@ -78,9 +81,9 @@ final class InputResetter {
             then.accept(new Assessment.Refused(refusal.get()));
             return;
         }
-        Map<Target, Result<Log.Extent>> extents = new HashMap<>();
+        Map<Target, Result<Bounds>> extents = new HashMap<>();
         for (Target target : targets) {
-            context.ports().log().extent(new Partition(input.topic(), target.partition(), topic.id()), extent -> {
+            findBounds(new Partition(input.topic(), target.partition(), topic.id()), request.latest(), extent -> {
                 extents.put(target, extent);
                 if (extents.size() == targets.size()) {
                     boolean unchanged =
@@ -93,6 +96,21 @@ final class InputResetter {
                 }
             });
         }
+    }
+
+    /** The latest is the stable end. The high watermark would cut off the first records of a transaction that is open. */
+    private void findBounds(Partition partition, boolean latest, Consumer<Result<Bounds>> then) {
+        Log log = context.ports().log();
+        log.extent(partition, result -> {
+            if (latest && result instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
+                log.findStableEnd(
+                        partition,
+                        stable -> then.accept(
+                                stable.map(end -> new Bounds(extent, Math.clamp(end, extent.start(), extent.end())))));
+            } else {
+                then.accept(result.map(extent -> new Bounds(extent, extent.start())));
+            }
+        });
     }
 
     private List<Target> targetsOf(Remedy.ResetInput request, int stage, Log.TopicInfo topic) {
@@ -153,7 +171,7 @@ final class InputResetter {
             int stage,
             TopicId topicId,
             List<Target> targets,
-            Map<Target, Result<Log.Extent>> extents) {
+            Map<Target, Result<Bounds>> extents) {
         JobTopology.Input input = inputOf(stage);
         if (resets.mustWait()) {
             return new Assessment.Refused("a savepoint is being taken; wait for it, or delete it");
@@ -162,16 +180,16 @@ final class InputResetter {
         StringJoiner text = new StringJoiner("\n");
         for (Target target : targets) {
             Partition partition = new Partition(input.topic(), target.partition());
-            Result<Log.Extent> answer = Objects.requireNonNull(extents.get(target));
-            if (!(answer instanceof Result.Ok<Log.Extent>(Log.Extent extent))) {
-                return new Assessment.Refused(((Result.Failed<Log.Extent>) answer).detail() + "; try again");
+            Result<Bounds> answer = Objects.requireNonNull(extents.get(target));
+            if (!(answer instanceof Result.Ok<Bounds>(Bounds(Log.Extent extent, long end)))) {
+                return new Assessment.Refused(((Result.Failed<Bounds>) answer).detail() + "; try again");
             }
             List<SourceStatus> ranges = resets.rangesOf(stage, target.partition());
             if (ranges.isEmpty()) {
                 return new Assessment.Refused(
                         "some range of " + partition + " is waiting for an owner; try again when it has one");
             }
-            long to = offsetIn(request, target.partition()).orElse(request.latest() ? extent.end() : extent.start());
+            long to = offsetIn(request, target.partition()).orElse(end);
             if (to < extent.start() || to > extent.end()) {
                 return new Assessment.Refused(partition + " runs from offset " + extent.start() + " to " + extent.end()
                         + ", so it cannot be read from " + to);

@@ -8,14 +8,14 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Finds a partition's first committed record of a time or later, or else its stable end. Kafka's own search stops at a transaction's
- * marker too, which bears the time of the commit, so this reads on from there.
+ * Finds a partition's first committed record of a time or later, or else its end. Kafka's own search stops at a transaction's
+ * marker too, which bears the time of the commit, so this reads on from there. It fails while an open transaction hides those records.
  */
 record FirstRecordSince(Log log, long millis) {
     private static final int READ_BYTES = 1 << 20;
 
     void find(Partition partition, Consumer<Result<Long>> then) {
-        log.findStableEnd(
+        log.confirmEnd(
                 partition,
                 onOk(
                         then,
@@ -28,6 +28,19 @@ record FirstRecordSince(Log log, long millis) {
             then.accept(Result.ok(end));
             return;
         }
+        log.findStableEnd(partition, onOk(then, stable -> {
+            if (offset < stable) {
+                read(partition, offset, end, then);
+            } else {
+                then.accept(Result.failed(
+                        Result.Fault.UNAVAILABLE,
+                        "a sender's transaction at offset %d of %s is still open, and hides the first record of the --start time. The job starts when that commits or times out"
+                                .formatted(stable, partition)));
+            }
+        }));
+    }
+
+    private void read(Partition partition, long offset, long end, Consumer<Result<Long>> then) {
         Consumer<Records> look = records -> IntStream.range(0, records.count())
                 .filter(index -> records.timestamps()[index] >= millis)
                 .findFirst()

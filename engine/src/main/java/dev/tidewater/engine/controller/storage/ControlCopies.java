@@ -4,12 +4,15 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.StopNotes;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.wire.WireFormat;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,7 @@ public final class ControlCopies {
     private static final Logger LOG = LoggerFactory.getLogger(ControlCopies.class);
     private static final WireFormat<ControlEvent.Restated> FORMAT =
             WireFormat.leveled(ControlEvent.Restated.class, 1, Map.of());
+    private static final Duration READ_BACK_INTERVAL = Duration.ofMinutes(1);
 
     /** The object that holds a copy. */
     record Stored(String name, long bytes) {}
@@ -35,12 +39,14 @@ public final class ControlCopies {
     private final LeaderContext context;
     private final ControlState state;
     private boolean outOfDate = true;
+    private long readBackNanos;
     private Optional<Stored> stored = Optional.empty();
     private Optional<ControlEvent.Restated> uploaded = Optional.empty();
 
     public ControlCopies(LeaderContext context) {
         this.context = context;
         this.state = context.state();
+        this.readBackNanos = context.nanos();
     }
 
     /** Some events come all the time, and a recovery can do without them. */
@@ -60,13 +66,54 @@ public final class ControlCopies {
         return stored;
     }
 
-    /** @param expected what was {@link #stored} before the listing began */
-    void replaceIfLost(Stored expected, Map<String, Long> listing) {
-        if (stored.equals(Optional.of(expected)) && listing.getOrDefault(expected.name(), -1L) != expected.bytes()) {
-            LOG.warn("The store has lost {}, the copy of the control log. Another will be made", expected.name());
+    /**
+     * Puts back what a recovery would need, and the store has lost or damaged.
+     *
+     * @param expected what was {@link #stored} before the listing began
+     */
+    void audit(Optional<Stored> expected, Map<String, Long> listing) {
+        expected.ifPresent(copy -> {
+            if (listing.getOrDefault(copy.name(), -1L) != copy.bytes()) {
+                replace(copy);
+            } else if (context.nanos() - readBackNanos >= READ_BACK_INTERVAL.toNanos()) {
+                readBack(copy);
+            }
+        });
+        state.stop()
+                .filter(stop ->
+                        stop.isFinal() && state.savingUnderWay(stop.savepoint()).isEmpty())
+                .filter(_ -> !StopNotes.isAmong(listing.keySet(), state.layout().instance()))
+                .ifPresent(this::noteAgain);
+    }
+
+    private void readBack(Stored copy) {
+        readBackNanos = context.nanos();
+        Tasks.Task<Boolean> isDamaged =
+                () -> read(context.ports().store(), copy).isEmpty();
+        context.ports().tasks().submit(Tasks.Kind.UPKEEP, isDamaged, result -> {
+            if (result.equals(Result.ok(true))) {
+                replace(copy);
+            }
+        });
+    }
+
+    private void replace(Stored copy) {
+        if (stored.equals(Optional.of(copy))) {
+            LOG.warn(
+                    "The store has lost or damaged {}, the copy of the control log. Another will be made", copy.name());
             stored = Optional.empty();
             outOfDate = true;
         }
+    }
+
+    /** The next audit sees whether it worked. */
+    private void noteAgain(Stop stop) {
+        String instance = state.layout().instance();
+        Tasks.Task<Result.Done> task = () -> {
+            StopNotes.leave(context.ports().store(), instance, stop.savepoint());
+            return Result.Done.DONE;
+        };
+        context.decisions().whenDurable(() -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, task, _ -> {}));
     }
 
     public void start() {
@@ -79,7 +126,11 @@ public final class ControlCopies {
             return Optional.empty();
         }
         Map.Entry<String, Long> latest = copies.lastEntry();
-        byte[] bytes = store.read(latest.getKey(), 0, Math.toIntExact(latest.getValue()));
+        return read(store, new Stored(latest.getKey(), latest.getValue()));
+    }
+
+    private static Optional<ControlEvent.Restated> read(ObjectStore store, Stored copy) throws IOException {
+        byte[] bytes = store.read(copy.name(), 0, Math.toIntExact(copy.bytes()));
         return FORMAT.decodeIfOurs(bytes, 0, bytes.length);
     }
 

@@ -45,6 +45,9 @@ public final class JournalWatch {
     private final String topic;
     private Optional<Result<Log.TopicInfo>> lastAnswer = Optional.empty();
 
+    /** Why Kafka last would not tell this client of the topic, until it does. */
+    private Optional<String> denial = Optional.empty();
+
     /** Where each partition that is in use was last seen to start. */
     private final Map<Partition, Long> starts = new HashMap<>();
 
@@ -62,7 +65,7 @@ public final class JournalWatch {
 
     /** Whether terms can be admitted and closed. If not, fencing a worker would only cut off the last copy of its state. */
     public boolean isUsable() {
-        return lastAnswer.isPresent() && loss().isEmpty();
+        return lastAnswer.isPresent() && denial.isEmpty() && loss().isEmpty();
     }
 
     /** The topic that has taken the journal's name, if one has. */
@@ -76,8 +79,7 @@ public final class JournalWatch {
     /** What has become of the topic, if it is gone. */
     public Optional<String> loss() {
         if (lastAnswer.orElse(null) instanceof Result.Failed<Log.TopicInfo> failed) {
-            return Optional.of(
-                    "the journal topic " + topic + " has been deleted, or is forbidden (" + failed.detail() + ")");
+            return Optional.of("the journal topic " + topic + " has been deleted (" + failed.detail() + ")");
         }
         return successor()
                 .map(id -> "the journal topic " + topic + " was deleted and created again (its id was "
@@ -113,8 +115,19 @@ public final class JournalWatch {
     }
 
     public List<Problem> problems() {
-        return loss().map(what -> wayOut().prefixed(what + ", so the job is blocked. ")).or(this::findTrim).stream()
+        return loss()
+                .map(what -> wayOut().prefixed(what + ", so the job is blocked. "))
+                .or(this::describeDenial)
+                .or(this::findTrim)
+                .stream()
                 .toList();
+    }
+
+    private Optional<Problem> describeDenial() {
+        return denial.map(why -> KafkaProblem.KAFKA_UNAVAILABLE.of(
+                topic,
+                "no worker can join or be failed over until the controller's login and its rights to " + topic
+                        + " are restored: " + why));
     }
 
     private Problem wayOut() {
@@ -140,6 +153,9 @@ public final class JournalWatch {
             Optional<String> before = loss();
             if (!(result instanceof Result.Failed<Log.TopicInfo> failed) || failed.fault() == Result.Fault.REFUSED) {
                 lastAnswer = Optional.of(result);
+                denial = Optional.empty();
+            } else if (failed.fault() == Result.Fault.DENIED) {
+                denial = Optional.of(failed.detail());
             }
             // Until a term has begun there is nothing to lose, and the first answer may be that of a broker which is
             // behind.

@@ -122,7 +122,7 @@ public final class StoreAudit {
                 then.accept(Optional.empty());
                 return;
             }
-            copy.ifPresent(expected -> copies.replaceIfLost(expected, objects));
+            copies.audit(copy, objects);
             Predicate<SstFile> listed = run -> run.name().startsWith(prefix)
                     || borrowed.filter(id -> id.owns(run)).isPresent();
             List<Loss> found = lossesOf(needed, objects, listed);

@@ -167,7 +167,9 @@ record KeySample(int partitions, List<Key> keys) {
                                 answer -> log.extent(partition, obstacle.watching("create the job", answer)),
                                 extent -> read(index, extent.start()));
                     case Result.Failed<Records> failed
-                    when (failed.fault() == Result.Fault.UNAVAILABLE || failed.fault() == Result.Fault.REFUSED)
+                    when (failed.fault() == Result.Fault.UNAVAILABLE
+                                    || failed.fault() == Result.Fault.REFUSED
+                                    || failed.fault() == Result.Fault.DENIED)
                             && spendRetry() -> {
                         obstacle.noteIfFailed("read the first records of " + partition, failed);
                         backoff.retry(failed.detail(), () -> read(index, offset));

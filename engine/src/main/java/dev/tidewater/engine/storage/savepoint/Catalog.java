@@ -61,7 +61,6 @@ public final class Catalog {
     private static final String COPIED = "copied";
     private static final String CLAIM = ".claim";
     private static final String HEIR = ".heir";
-    private static final String COPYING = ".copying";
     private static final Pattern DAMAGE = Pattern.compile("(.+)\\.p(\\d{1,18})\\.n(\\d{1,9})\\.damaged");
     private static final int MOST_MANIFEST_BYTES = 256 << 20;
 
@@ -222,27 +221,17 @@ public final class Catalog {
 
     /** Notes that a topic is to get a savepoint's unread input, and lacks some of it until {@link #finishCopy}. */
     public void beginCopy(SavepointId id, TopicId target) throws IOException {
-        put(noteOfCopy(id, target), new byte[1]);
+        put(CopyNotes.UNFINISHED.nameBeside(id, target), new byte[1]);
     }
 
     public void finishCopy(SavepointId id, TopicId target) throws IOException {
-        store.delete(noteOfCopy(id, target));
+        store.delete(CopyNotes.UNFINISHED.nameBeside(id, target));
+        store.delete(CopyNotes.UNFINISHED.keptName(target));
     }
 
     /** The name of such a note, of whichever savepoint. Several can have the same offsets, such as one and the import of its export. */
     public Optional<String> findUnfinishedCopy(TopicId target) throws IOException {
-        String end = endOfNote(target);
-        return store.list(SavepointId.PREFIX).stream()
-                .filter(name -> name.endsWith(end))
-                .findFirst();
-    }
-
-    private static String noteOfCopy(SavepointId id, TopicId target) {
-        return id.prefix() + endOfNote(target);
-    }
-
-    private static String endOfNote(TopicId target) {
-        return "%016x%016x%s".formatted(target.high(), target.low(), COPYING);
+        return CopyNotes.UNFINISHED.find(store, target);
     }
 
     /** Asks every job that reads a savepoint's runs, now or later, to rewrite them as its own without waiting for compaction. */
@@ -300,6 +289,9 @@ public final class Catalog {
         if (!force && !claimsAmong(id, names).isEmpty()) {
             // The mark stays, since another deletion may be relying on it.
             return Optional.of(inUse(id, claimsAmong(id, names)));
+        }
+        for (CopyNotes notes : CopyNotes.values()) {
+            notes.keep(names, store, store);
         }
         leaveTombstone(id);
         store.delete(id.prefix() + MANIFEST);
@@ -366,7 +358,7 @@ public final class Catalog {
         Set<String> names = objects.keySet();
         List<String> usedBy = claimsAmong(id, names);
         Optional<String> copy =
-                names.stream().filter(name -> name.endsWith(COPYING)).findFirst();
+                names.stream().filter(CopyNotes.UNFINISHED::isNote).findFirst();
         String subject = "savepoint " + id;
         // A request to detach, or a note whose upload timed out, may land after the deletion.
         boolean hasLateMark = asksToDetach(id, names)

@@ -8,11 +8,9 @@ import java.util.Optional;
 
 /**
  * Notes in the store of the topics that 'savepoint copy-unread' has filled. Such a topic goes on where the saved one was left, which
- * nothing in Kafka shows. A note is deleted with its savepoint.
+ * nothing in Kafka shows.
  */
 public final class FinishedCopies {
-    private static final String SUFFIX = ".unread";
-
     private final ObjectStore store;
 
     public FinishedCopies(ObjectStore store) {
@@ -22,31 +20,20 @@ public final class FinishedCopies {
     /** @param begunMillis a time at which the topic was still empty */
     public void add(SavepointId id, TopicId target, long begunMillis) throws IOException {
         byte[] note = ByteBuffer.allocate(Long.BYTES).putLong(begunMillis).array();
-        store.upload(id.prefix() + endOfNote(target), new OneFile(note), note.length);
+        store.upload(CopyNotes.FINISHED.nameBeside(id, target), new OneFile(note), note.length);
     }
 
     /** When the copy to a topic began, if it is one. It may be of another savepoint with the same offsets, such as an import's original. */
     public Optional<Long> findBegunMillis(TopicId target) throws IOException {
-        String end = endOfNote(target);
-        for (String name : store.list(SavepointId.PREFIX)) {
-            if (name.endsWith(end)) {
-                return Optional.of(
-                        ByteBuffer.wrap(store.read(name, 0, Long.BYTES)).getLong());
-            }
-        }
-        return Optional.empty();
+        Optional<String> note = CopyNotes.FINISHED.find(store, target);
+        return note.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        ByteBuffer.wrap(store.read(note.get(), 0, Long.BYTES)).getLong());
     }
 
-    /** A job must find a savepoint's notes in whichever store it starts from. */
-    public void copyTo(ObjectStore other, SavepointId id) throws IOException {
-        for (String name : store.list(id.prefix())) {
-            if (name.endsWith(SUFFIX)) {
-                other.copyFrom(store, name, name, Long.BYTES);
-            }
-        }
-    }
-
-    private static String endOfNote(TopicId target) {
-        return "%016x%016x".formatted(target.high(), target.low()) + SUFFIX;
+    /** A job must find the notes in whichever store it starts from, even if they were left for an import's original. */
+    public void copyTo(ObjectStore other) throws IOException {
+        CopyNotes.FINISHED.keep(CopyNotes.FINISHED.list(store), store, other);
     }
 }

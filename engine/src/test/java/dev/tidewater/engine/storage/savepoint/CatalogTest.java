@@ -149,6 +149,23 @@ class CatalogTest {
     }
 
     @Test
+    void theNotesOfCopiesOutliveTheSavepointSinceItsImportNeedsThem() throws IOException {
+        TopicId finished = new TopicId(1, 2);
+        TopicId unfinished = new TopicId(3, 4);
+        publish();
+        new FinishedCopies(store).add(ID, finished, 7);
+        catalog.beginCopy(ID, unfinished);
+
+        assertThat(catalog.delete(entry(), true)).isEmpty();
+
+        assertThat(catalog.list()).isEmpty();
+        assertThat(new FinishedCopies(store).findBegunMillis(finished)).contains(7L);
+        assertThat(catalog.findUnfinishedCopy(unfinished)).isPresent();
+        catalog.finishCopy(ID, unfinished);
+        assertThat(catalog.findUnfinishedCopy(unfinished)).isEmpty();
+    }
+
+    @Test
     void oneThatIsClaimedOrHasNoManifestYetIsDeletedOnlyByForce() throws IOException {
         publish();
         assertThat(catalog.claim(ID, "heir", 1)).isEmpty();

@@ -221,7 +221,11 @@ public final class SimLog implements Log {
 
     @Override
     public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
-        confirmEnd(partition, then);
+        callConfirmed(
+                partition,
+                then,
+                (leader, answer) -> answer.accept(
+                        Result.ok(leader.hidden().stableEnd(leader.extent().end()))));
     }
 
     @Override

@@ -1,0 +1,55 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.port.OutputMark;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A broker rejects the controller's login, while its connection to the control log is still open. That says nothing of any topic. */
+class DeniedControllerTest extends StagedCounts {
+    private final List<Ports> nodes = new ArrayList<>();
+    private boolean isDenied;
+
+    @BeforeEach
+    void start() {
+        cluster.tap((_, ports) -> {
+            nodes.add(LogTap.denying(ports, (method, _) -> isDenied && method.equals("describeTopic")));
+            return nodes.getLast();
+        });
+        startAndCountTwo();
+        isDenied = true;
+    }
+
+    @Test
+    void theJournalIsNotCalledLost() {
+        pass(20);
+        assertThat(problems().toString()).contains("credentials").doesNotContain("replace-journal");
+        assertThat(operator.status().orElseThrow().has(KafkaProblem.KAFKA_UNAVAILABLE))
+                .isTrue();
+
+        isDenied = false;
+        restart(cluster.workers());
+        count(1);
+        pass(30);
+
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    /** A job from a savepoint would conclude that nobody has published its results yet. */
+    @Test
+    void anOutputIsNotTakenForEmpty() {
+        List<Result<OutputMark>> marks = new ArrayList<>();
+
+        OutputMark.read(nodes.getFirst().log(), COUNTS.topic(), marks::add);
+        pass(5);
+
+        assertThat(marks).singleElement().isInstanceOf(Result.Failed.class);
+    }
+}
