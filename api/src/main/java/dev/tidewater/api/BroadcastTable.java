@@ -8,7 +8,8 @@ import java.util.Optional;
  * A small compacted topic of which every worker holds each key's latest value, as of tariffs or rules. Any call can look up any row,
  * with no re-key. A tombstone deletes its row.
  *
- * <p>An event sees every change that Kafka had acknowledged before the event was sent, and may see later ones. A key's calls never go
+ * <p>An event sees every change that Kafka had acknowledged before the event was sent. In a backlog, timestamps say which those are.
+ * A key's calls never go
  * back to an older table, even if the key moves. Declare a table once, as a constant, and name it in {@link Stage.Builder#readingBroadcast}.
  */
 public record BroadcastTable<K, V>(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {

@@ -30,7 +30,7 @@ public interface Context extends KeyState {
 
     Timers timers();
 
-    /** The rows of a table that the stage names in {@link Stage.Builder#readingBroadcast}, as they are now. */
+    /** The rows of a table that the stage names in {@link Stage.Builder#readingBroadcast}, as they were when the call's event was sent. */
     default <K, V> BroadcastTable.Rows<K, V> rows(BroadcastTable<K, V> table) {
         throw new UnsupportedOperationException(getClass().getName() + " has no broadcast tables");
     }

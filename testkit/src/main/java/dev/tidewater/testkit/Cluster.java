@@ -127,7 +127,10 @@ final class Cluster {
                 .client();
         this.worker = startWorker();
         command(new Command.Rescale(1));
-        job.stages().stream().filter(stage -> stage.tableLookup() != null).forEach(join -> orderByArrival(join.name()));
+        job.stages().stream()
+                .filter(stage ->
+                        stage.tableLookup() != null || !stage.broadcastTables().isEmpty())
+                .forEach(join -> orderByArrival(join.name()));
     }
 
     private void orderByArrival(String stage) {

@@ -46,6 +46,7 @@ public final class JobHarness {
     private final Inspection inspection = new Inspection();
     private final Cluster cluster;
     private boolean gathering;
+    private boolean hasWaitingEvents;
     private int sent;
 
     JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions, Cluster.Past past) {
@@ -83,7 +84,7 @@ public final class JobHarness {
 
     /**
      * Has the job find all the records that the action sends waiting for it, as after an outage. That is far quicker for
-     * many records, and counts as one event to a {@link Disruption}.
+     * many records, and counts as one event to a {@link Disruption}. An event sees only the changes of a broadcast table that were sent before it.
      */
     public void atOnce(Runnable sends) {
         change(() -> {
@@ -198,7 +199,20 @@ public final class JobHarness {
         int partition = key == null || partitioner == Partitioner.NONE
                 ? sent++ % partitions
                 : Keys.partition(partitioner, key, 0, key.length, partitions);
-        change(() -> cluster.log().add(new Partition(topic, partition), record, timestampMillis));
+        change(() -> {
+            keepOrderOfSending(topic);
+            cluster.log().add(new Partition(topic, partition), record, timestampMillis);
+        });
+    }
+
+    /** In a cluster, timestamps keep an event from seeing a later change of a broadcast table. Here the clock stands still. */
+    private void keepOrderOfSending(String topic) {
+        boolean isChange =
+                job.broadcastTables().stream().anyMatch(table -> table.topic().equals(topic));
+        if (isChange && hasWaitingEvents) {
+            cluster.settle();
+        }
+        hasWaitingEvents = !isChange;
     }
 
     private void change(Runnable change) {
@@ -215,6 +229,7 @@ public final class JobHarness {
             change.run();
         } finally {
             gathering = false;
+            hasWaitingEvents = false;
         }
         if (disruption == Disruption.CRASH) {
             cluster.crashAtNextCommit(beforeMillis);

@@ -29,6 +29,13 @@ public final class JobTopicSettings {
     private static final Map<String, String> RARE_RECORDS =
             Map.of(TopicConfig.RETENTION_MS_CONFIG, "-1", TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(10L << 30));
 
+    /** A worker that starts within an hour of an outage finds the rows that the backlog needs. Each start reads that hour's changes. */
+    private static final Map<String, String> BROADCAST = Map.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT,
+            TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG,
+                    Long.toString(Duration.ofHours(1).toMillis()),
+            TopicConfig.MAX_COMPACTION_LAG_MS_CONFIG, Long.toString(Long.MAX_VALUE));
+
     private JobTopicSettings() {}
 
     /** For each topic that the job's stages read or write. */
@@ -56,7 +63,7 @@ public final class JobTopicSettings {
         if (outputs.isEmpty()
                 && job.broadcastTables().stream()
                         .anyMatch(table -> table.topic().equals(topic))) {
-            return Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+            return BROADCAST;
         }
         if (outputs.isEmpty()) {
             return getsRejects ? RARE_RECORDS : Map.of();

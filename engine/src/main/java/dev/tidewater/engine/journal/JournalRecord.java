@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -130,7 +131,8 @@ public sealed interface JournalRecord {
             @Field(30) List<Long> skippedTimers,
             @Field(31) Optional<FutureRecord> futureRecord,
             @Field(60) List<StateNote> notes,
-            @Field(380) List<AddedSource.Advance> added) {
+            @Field(380) List<AddedSource.Advance> added,
+            @Field(300) Optional<BroadcastPast> broadcastPast) {
         /** Of a range with one source. */
         public Section(
                 Epoch epoch,
@@ -141,7 +143,17 @@ public sealed interface JournalRecord {
                 List<Long> skippedTimers,
                 Optional<FutureRecord> futureRecord,
                 List<StateNote> notes) {
-            this(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, notes, List.of());
+            this(
+                    epoch,
+                    offset,
+                    watermark,
+                    groups,
+                    readEnds,
+                    skippedTimers,
+                    futureRecord,
+                    notes,
+                    List.of(),
+                    Optional.empty());
         }
 
         /**
@@ -149,7 +161,8 @@ public sealed interface JournalRecord {
          * dead owner's term both go by this, so a failover cannot lose what a handover keeps.
          */
         public Checkpoint applyTo(Checkpoint before) {
-            Checkpoint after = before.advancedTo(offset, watermark)
+            Checkpoint after = (broadcastPast.isEmpty() ? before : before.withBroadcastPast(broadcastPast))
+                    .advancedTo(offset, watermark)
                     .advancedBy(added)
                     .withReadEnds(readEnds)
                     .afterSkipping(skippedTimers)
@@ -158,7 +171,17 @@ public sealed interface JournalRecord {
         }
 
         public Section withNotes(List<StateNote> others) {
-            return new Section(epoch, offset, watermark, groups, readEnds, skippedTimers, futureRecord, others, added);
+            return new Section(
+                    epoch,
+                    offset,
+                    watermark,
+                    groups,
+                    readEnds,
+                    skippedTimers,
+                    futureRecord,
+                    others,
+                    added,
+                    broadcastPast);
         }
     }
 

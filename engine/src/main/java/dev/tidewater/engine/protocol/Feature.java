@@ -19,6 +19,12 @@ public enum Feature {
      */
     JOIN_ORDERS(2),
 
+    /**
+     * A call sees the broadcast tables of its own time. Records on the way to it carry that time, and checkpoints say how far the calls have
+     * come. An older build would forget that, and a key could then go back to an older table.
+     */
+    BROADCAST_VERSIONS(2),
+
     /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
     SOURCE_MARKS(2),
 

@@ -26,7 +26,7 @@ import java.util.Optional;
  * 7, as 3, with the same
  * </pre>
  *
- * <p>Kinds 3 and 4 are only in topics on the way to a join. Marks of progress are frequent, so they are varints, and each time is
+ * <p>Kind 4 is only in topics on the way to a join, and kind 3 also on the way to a broadcast lookup. Marks of progress are frequent, so they are varints, and each time is
  * written as the bits in which it differs from the one before.
  */
 public final class Envelope {

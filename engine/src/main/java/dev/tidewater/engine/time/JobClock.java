@@ -161,7 +161,7 @@ public final class JobClock implements TimeOfDay {
     }
 
     /** No one wrong clock can make this too early. */
-    long highestMillis() {
+    public long highestMillis() {
         long own = loop.wallMillis();
         return Math.max(own, secondOpinion(own));
     }

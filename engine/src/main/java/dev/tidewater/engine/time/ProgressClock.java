@@ -57,6 +57,11 @@ public final class ProgressClock {
         return wall + aheadOfWallMillis > earliest + TOLERANCE_MILLIS ? wall + aheadOfWallMillis : earliest;
     }
 
+    /** The earliest time of day that one of its readings can stand for. */
+    public long timeOfDayAt(long millis, TimeOfDay timeOfDay) {
+        return millis == WatermarkRule.NONE ? millis : timeOfDay.lowestMillis() - (nowMillis() - millis);
+    }
+
     /** Whether the others should hear of {@link #nowMillis} at once. */
     public boolean hasLeapt() {
         return nowMillis() > earliestMillis();

@@ -6,6 +6,7 @@ import java.time.Duration;
 
 /**
  * When the Kafka record that a call stems from was sent. It travels with all that the record causes on the way to a join.
+ * It also travels to lookups in broadcast tables. Where those lie on no way to a join, times of day stand for those of the {@link ProgressClock}.
  *
  * @param stampMillis the record's timestamp, which is negative if it has none
  * @param sentAfterMillis a time of the {@link ProgressClock} at which Kafka had not acknowledged the record yet
@@ -64,6 +65,11 @@ public record SourceTime(long stampMillis, long sentAfterMillis, long readMillis
 
     public boolean isPrompt() {
         return readMillis <= sentAfterMillis + PROMPT_MILLIS;
+    }
+
+    /** Whether it reached Kafka longer after its timestamp than a sound sender takes. Its times must be times of day. */
+    public boolean isStampedEarly() {
+        return sentAfterMillis > stampMillis && sentAfterMillis - stampMillis > SENDING_MILLIS;
     }
 
     public SourceTime readAt(long millis) {

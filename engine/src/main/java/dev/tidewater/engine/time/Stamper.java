@@ -1,5 +1,7 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.engine.port.Records;
+
 /** Who gave a record its timestamp. */
 public enum Stamper {
     /** A timer did, or nobody has recorded it, as below feature level 2. */
@@ -13,6 +15,10 @@ public enum Stamper {
 
     private static final int OF_SENDER = 1;
     private static final int OF_BROKER = 2;
+
+    public static Stamper of(Records records) {
+        return records.areStampedByBroker() ? BROKER : SENDER;
+    }
 
     public static Stamper ofBits(long bits) {
         if (bits == OF_SENDER) {

@@ -15,6 +15,7 @@ import java.util.Collection;
 /**
  * Decides when a term's ranges confirm the ends of their partitions for the joins. A round ends in marks to every partition of
  * the topics on the way. So unless some worker wants those, rounds are rare, and most of them send none.
+ * Lookups in broadcast tables need only the rare ones, which show whether an event was read promptly.
  *
  * <p>That worker tells the leader, which tells the others. The wish lasts longer each time that it is renewed, so a lone record
  * costs two rounds, and a busy job a few messages a second. It is only a hint: a term that does not hear from a leader makes every round.
@@ -61,7 +62,7 @@ final class ProgressRounds {
 
     /** Is called once the ranges have had their turns. */
     void step() {
-        if (!joins.areAligned()) {
+        if (!joins.areAligned() && !joins.timesLookups()) {
             return;
         }
         long now = loop.nanos();

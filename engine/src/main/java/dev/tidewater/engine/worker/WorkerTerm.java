@@ -159,7 +159,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.hideDeletedRowsFrom(stage -> job.stages().get(stage).needsOnlyLatestRows());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
-        BroadcastCopies broadcasts = BroadcastCopies.of(job, ports, this::wake);
+        BroadcastCopies broadcasts = new BroadcastCopies(job, ports, clock, this::wake);
         Stages stages = new Stages(
                 job,
                 code,

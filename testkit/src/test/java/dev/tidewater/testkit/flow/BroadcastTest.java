@@ -16,6 +16,7 @@ import dev.tidewater.testkit.Disruption;
 import dev.tidewater.testkit.Input;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -38,6 +39,19 @@ class BroadcastTest {
         });
 
         assertThat(rig.results()).containsExactly("ann none", "bob 1", "cy 2", "ann 3", "ann none");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anEventInABacklogSeesNoChangeThatWasSentAfterIt(Disruption disruption) {
+        Rig rig = new Rig(disruption, 3, BroadcastTest::pricing);
+
+        rig.harness.atOnce(() -> LongStream.rangeClosed(1, 3).forEach(price -> {
+            rig.send("left", "ann", "tea", 0);
+            prices(rig).send("tea", price);
+        }));
+
+        assertThat(rig.results()).containsExactly("ann none", "ann 1", "ann 2");
     }
 
     @Test

@@ -221,7 +221,7 @@ class BroadcastKeysTest extends StagedCounts {
         cluster.workers().forEach(cluster::boot);
         pass(20);
 
-        KnownBug.expectFailure("KN4", "[4L, 7L]", () -> assertThat(counts()).containsExactly(4L, 4L));
+        assertThat(counts()).containsExactly(4L, 4L);
     }
 
     @Test

@@ -19,7 +19,6 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.Watermark;
-import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
@@ -177,7 +176,6 @@ class ParkedCallTest {
                 layout,
                 () -> 0,
                 new Joins(job, layout, new ProgressClock(() -> 0, () -> 0), () -> 0),
-                BroadcastCopies.NONE,
                 _ -> 1 << 20,
                 new StateAccess.Shared(),
                 coroutines);

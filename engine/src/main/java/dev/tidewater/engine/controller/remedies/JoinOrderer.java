@@ -7,7 +7,9 @@ import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.time.SourceTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,12 +23,13 @@ final class JoinOrderer {
 
     Assessment assess(Remedy.OrderJoin remedy) {
         List<String> joins = context.job().stages().stream()
-                .filter(stage -> stage.tableLookup() != null)
+                .filter(stage ->
+                        stage.tableLookup() != null || !stage.broadcastTables().isEmpty())
                 .map(Stage::name)
                 .toList();
         if (!joins.contains(remedy.stage())) {
-            return new Assessment.Refused(
-                    "the job has no stage " + remedy.stage() + " with a join. Those that have one are " + joins);
+            return new Assessment.Refused("the job has no stage " + remedy.stage()
+                    + " with a join or a broadcast table. Those that have one are " + joins);
         }
         if (!context.state().layout().has(Feature.JOIN_ORDERS)) {
             return new Assessment.Refused(
@@ -35,7 +38,25 @@ final class JoinOrderer {
         return new Assessment.Possible(consequenceOf(remedy), () -> record(remedy));
     }
 
-    private static String consequenceOf(Remedy.OrderJoin remedy) {
+    private String consequenceOf(Remedy.OrderJoin remedy) {
+        Stage<?, ?> stage = context.job().stages().get(context.state().layout().numberOf(remedy.stage()));
+        List<String> parts = new ArrayList<>();
+        if (stage.tableLookup() != null || remedy.order() == JoinOrder.STAMPS) {
+            parts.add(ruleOf(remedy));
+        }
+        if (!stage.broadcastTables().isEmpty()) {
+            parts.add(
+                    switch (remedy.order()) {
+                        case STAMPS -> "A key whose events come out of order goes back to an older broadcast table.";
+                        case ARRIVAL ->
+                            "Stage " + remedy.stage()
+                                    + " sees the latest rows of its broadcast tables, so in a backlog an event sees changes that were made after it.";
+                    });
+        }
+        return String.join(" ", parts);
+    }
+
+    private static String ruleOf(Remedy.OrderJoin remedy) {
         String rule = switch (remedy.order()) {
             case STAMPS ->
                 "are stamped no later than itself, and those that reached Kafka over "

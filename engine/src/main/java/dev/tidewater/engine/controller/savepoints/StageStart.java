@@ -12,6 +12,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -264,7 +265,8 @@ final class StageStart {
                                     part.source().leads(),
                                     part.layers(),
                                     List.of())
-                            .noting(part.notes());
+                            .noting(part.notes())
+                            .withBroadcastPast(part.broadcastPast());
                     if (mode == Mode.MIRROR) {
                         // A mirror gets each record later than the original, so what was unread there is no older here.
                         return placed.withOffsets(offset -> mirror.orElseThrow().translate(partition, offset))
@@ -309,6 +311,8 @@ final class StageStart {
         List<StateNote> notes =
                 savedParts().flatMap(part -> part.notes().stream()).distinct().toList();
         long unreadSinceMillis = unreadSinceMillis(partition);
+        Optional<BroadcastPast> past =
+                BroadcastPast.inherit(Slice.ALL, savedParts().toList()).map(BroadcastPast::withoutLeads);
         List<Checkpoint> parts = new ArrayList<>();
         int from = 0;
         for (int until : boundsOf(partition)) {
@@ -328,6 +332,7 @@ final class StageStart {
                                 layout.has(Feature.PACKED_LAYERS) ? PackedLayers.of(within) : within,
                                 List.of())
                         .noting(notes)
+                        .withBroadcastPast(past)
                         .withUnreadSince(unreadSinceMillis, 0)
                         .withReadEnds(readEndsOf(partition))
                         .stoppingBefore(futureRecordsOf(partition)));

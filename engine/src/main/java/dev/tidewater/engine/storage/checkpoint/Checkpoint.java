@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  * @param wayBack present while it has runs that no leader has seen in the store
  * @param requestMillis for how long after a fence of its owner a request to a service for its keys may still be open
  * @param added its other sources, if its input has gained partitions; earlier generations first
+ * @param broadcastPast present if its stage reads a broadcast table, or sends to one that does
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -46,7 +47,8 @@ public record Checkpoint(
         @Field(60) List<StateNote> notes,
         @Field(100) Optional<WayBack> wayBack,
         @Field(value = 114, optional = true) long requestMillis,
-        @Field(380) List<AddedSource> added) {
+        @Field(380) List<AddedSource> added,
+        @Field(300) Optional<BroadcastPast> broadcastPast) {
     /** As many as can stand at once. */
     private static final int MOST_SKIPPED_TIMERS = 256;
 
@@ -69,7 +71,8 @@ public record Checkpoint(
                 List.of(),
                 Optional.empty(),
                 0,
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -99,6 +102,7 @@ public record Checkpoint(
         return empty(epoch, range, 0)
                 .withSource(SourcePosition.inherit(bounds, predecessors))
                 .withAdded(inheritAdded(bounds, predecessors))
+                .withBroadcastPast(BroadcastPast.inherit(bounds, predecessors))
                 .withLineage(layers, spans, inheritWayBack(bounds, layers, predecessors))
                 .afterSkipping(predecessors.stream()
                         .flatMap(part -> part.skippedTimers.stream())
@@ -239,18 +243,53 @@ public record Checkpoint(
 
     public Checkpoint withAdded(List<AddedSource> sources) {
         return new Checkpoint(
-                epoch, range, source, layers, spans, skippedTimers, notes, wayBack, requestMillis, sources);
+                epoch,
+                range,
+                source,
+                layers,
+                spans,
+                skippedTimers,
+                notes,
+                wayBack,
+                requestMillis,
+                sources,
+                broadcastPast);
+    }
+
+    public Checkpoint withBroadcastPast(Optional<BroadcastPast> past) {
+        return new Checkpoint(
+                epoch, range, source, layers, spans, skippedTimers, notes, wayBack, requestMillis, added, past);
     }
 
     /** For the same keys under another partition id. */
     public Checkpoint withRange(Range renumbered) {
         return new Checkpoint(
-                epoch, renumbered, source, layers, spans, skippedTimers, notes, wayBack, requestMillis, added);
+                epoch,
+                renumbered,
+                source,
+                layers,
+                spans,
+                skippedTimers,
+                notes,
+                wayBack,
+                requestMillis,
+                added,
+                broadcastPast);
     }
 
     public Checkpoint withSource(SourcePosition position) {
         return new Checkpoint(
-                epoch, range, position, layers, spans, skippedTimers, notes, wayBack, requestMillis, added);
+                epoch,
+                range,
+                position,
+                layers,
+                spans,
+                skippedTimers,
+                notes,
+                wayBack,
+                requestMillis,
+                added,
+                broadcastPast);
     }
 
     /** The same state, with more input behind it. */
@@ -281,7 +320,8 @@ public record Checkpoint(
                 .distinct()
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
-        return new Checkpoint(epoch, range, source, layers, spans, latest, notes, wayBack, requestMillis, added);
+        return new Checkpoint(
+                epoch, range, source, layers, spans, latest, notes, wayBack, requestMillis, added, broadcastPast);
     }
 
     /** With these notes too, unless it has their layouts. */
@@ -291,11 +331,22 @@ public record Checkpoint(
 
     public Checkpoint withNotes(List<StateNote> others) {
         return new Checkpoint(
-                epoch, range, source, layers, spans, skippedTimers, others, wayBack, requestMillis, added);
+                epoch,
+                range,
+                source,
+                layers,
+                spans,
+                skippedTimers,
+                others,
+                wayBack,
+                requestMillis,
+                added,
+                broadcastPast);
     }
 
     public Checkpoint withRequestMillis(long millis) {
-        return new Checkpoint(epoch, range, source, layers, spans, skippedTimers, notes, wayBack, millis, added);
+        return new Checkpoint(
+                epoch, range, source, layers, spans, skippedTimers, notes, wayBack, millis, added, broadcastPast);
     }
 
     /** See {@link SourcePosition#unreadSinceMillis}. */
@@ -342,7 +393,8 @@ public record Checkpoint(
                 notes,
                 newWayBack,
                 requestMillis,
-                added);
+                added,
+                broadcastPast);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */

@@ -5,29 +5,28 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.problem.Problem;
-import dev.tidewater.engine.time.BroadcastRows;
+import dev.tidewater.engine.time.JobClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One term's copies of all the job's broadcast tables. A spare keeps them too, so that a move does not wait for a load. */
 public final class BroadcastCopies {
-    public static final BroadcastCopies NONE = new BroadcastCopies(Map.of());
-
-    private final Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies;
-
-    private BroadcastCopies(Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies) {
-        this.copies = copies;
-    }
+    private final Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies = new LinkedHashMap<>();
+    private final long latenessMillis;
 
     /** @param wake is run when a range that waits may go on */
-    public static BroadcastCopies of(Job job, Ports ports, Runnable wake) {
-        Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies = new LinkedHashMap<>();
-        job.broadcastTables().forEach(table -> copies.put(table, new TableCopy<>(table, ports, wake)));
-        return new BroadcastCopies(copies);
+    public BroadcastCopies(Job job, Ports ports, JobClock clock, Runnable wake) {
+        job.broadcastTables().forEach(table -> copies.put(table, new TableCopy<>(table, ports, clock, wake)));
+        this.latenessMillis = job.stages().stream()
+                .flatMap(stage -> Stream.ofNullable(stage.eventTime()))
+                .mapToLong(time -> time.lateness().toMillis())
+                .max()
+                .orElse(0);
     }
 
     public void start() {
@@ -36,25 +35,40 @@ public final class BroadcastCopies {
 
     /** For a range that begins now. Null if its stage reads no broadcast table. */
     public @Nullable BroadcastGate newGate(Stage<?, ?> stage, long nowNanos) {
-        List<TableCopy<?, ?>> read = stage.broadcastTables().stream()
-                .<TableCopy<?, ?>>map(copies::get)
-                .toList();
+        List<TableCopy<?, ?>> read = readBy(stage);
         return read.isEmpty() ? null : new BroadcastGate(read, nowNanos);
     }
 
-    /** @param onRefusal is given each exception before it is thrown. None is the fault of the call's event */
+    List<TableCopy<?, ?>> readBy(Stage<?, ?> stage) {
+        return stage.broadcastTables().stream()
+                .<TableCopy<?, ?>>map(copies::get)
+                .toList();
+    }
+
     @SuppressWarnings("unchecked") // Each copy is kept under its own table.
-    public <K, V> BroadcastTable.Rows<K, V> rows(
-            BroadcastTable<K, V> table, Stage<?, ?> stage, Consumer<RuntimeException> onRefusal) {
+    <K, V> TableCopy<K, V> of(BroadcastTable<K, V> table, Stage<?, ?> stage, Consumer<RuntimeException> onRefusal) {
         TableCopy<K, V> copy = (TableCopy<K, V>) copies.get(table);
         if (copy == null || !stage.broadcastTables().contains(table)) {
-            RuntimeException refusal =
-                    new IllegalStateException("stage " + stage.name() + " looks at the broadcast table " + table.topic()
-                            + ", but does not name that very object in readingBroadcast(...)");
-            onRefusal.accept(refusal);
-            throw refusal;
+            throw refuseUnnamed(table, stage, onRefusal);
         }
-        return copy.rows(onRefusal);
+        return copy;
+    }
+
+    static RuntimeException refuseUnnamed(
+            BroadcastTable<?, ?> table, Stage<?, ?> stage, Consumer<RuntimeException> onRefusal) {
+        RuntimeException refusal = new IllegalStateException("stage " + stage.name() + " looks at the broadcast table "
+                + table.topic() + ", but does not name that very object in readingBroadcast(...)");
+        onRefusal.accept(refusal);
+        return refusal;
+    }
+
+    boolean mayHaveChangedBetween(long millis, long laterMillis) {
+        return copies.values().stream().anyMatch(copy -> copy.mayHaveChangedBetween(millis, laterMillis));
+    }
+
+    /** An event with this time has raised the watermark of its input at least so far. */
+    long watermarkAfter(long eventMillis) {
+        return Math.max(eventMillis, Long.MIN_VALUE + latenessMillis + 1) - latenessMillis - 1;
     }
 
     /** For one source of a range that begins now. Null unless its stage's dry calls look at a broadcast table. */
@@ -63,22 +77,8 @@ public final class BroadcastCopies {
         return gate == null ? null : new DryCallGate(gate, nanos);
     }
 
-    /** Null if they must stop at a table. */
-    public @Nullable BroadcastRows forDryCalls(Stage<?, ?> stage) {
-        if (!showsDryCalls(stage)) {
-            return null;
-        }
-        return new BroadcastRows() {
-            @Override
-            public <K, V> BroadcastTable.Rows<K, V> of(
-                    BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
-                return rows(table, stage, onRefusal);
-            }
-        };
-    }
-
     /** Without dead letters, a record that a table rejects waits until the table accepts it, and its time must then count. */
-    private static boolean showsDryCalls(Stage<?, ?> stage) {
+    static boolean showsDryCalls(Stage<?, ?> stage) {
         return stage.eventTime() != null && stage.deadLetterTopic() != null;
     }
 

@@ -2,29 +2,34 @@ package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
-import java.util.Comparator;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.worker.broadcast.PartitionChanges.Cut;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** What a call sees of a {@link RowIndex}. A row that cannot be read refuses the call, and is never the fault of the call's event. */
+/** What a call sees of a {@link TableHistory}. A row that cannot be read refuses the call, and is never the fault of the call's event. */
 final class DecodedRows<K, V> {
     private final BroadcastTable<K, V> table;
+    private final TableHistory<K, V> history;
     private final RowIndex<K, V> index;
     private List<Map.Entry<K, V>> entries = List.of();
     private long changesInEntries;
 
-    DecodedRows(BroadcastTable<K, V> table, RowIndex<K, V> index) {
+    /** The entries that were last listed for a call that is behind, and the whole versions that have them. */
+    private List<Map.Entry<K, V>> earlierEntries = List.of();
+
+    private List<List<Cut>> listedVersions = List.of();
+
+    DecodedRows(BroadcastTable<K, V> table, TableHistory<K, V> history) {
         this.table = table;
-        this.index = index;
+        this.history = history;
+        this.index = history.index();
     }
 
-    BroadcastTable.Rows<K, V> forCall(Consumer<RuntimeException> onRefusal) {
-        Optional<Row<K, V>> obstacle = index.obstacle();
-        if (obstacle.isPresent()) {
-            throw refuse(obstacle.get(), obstacle.get().keyFailure().orElseThrow(), onRefusal);
-        }
+    BroadcastTable.Rows<K, V> latest(Consumer<RuntimeException> onRefusal) {
+        requireReadableKeys(onRefusal);
         return new BroadcastTable.Rows<>() {
             @Override
             public Optional<V> get(K key) {
@@ -34,17 +39,46 @@ final class DecodedRows<K, V> {
             @Override
             public List<Map.Entry<K, V>> entries() {
                 if (changesInEntries != index.changes()) {
-                    entries = index.rows()
-                            .filter(row -> row.identity().isDecoded())
-                            .sorted(Comparator.comparing(Row::identity))
-                            .map(row ->
-                                    Map.entry(row.key(), valueOf(row, onRefusal).orElseThrow()))
-                            .toList();
+                    entries = decode(Row.inKeyOrder(index.rows()), onRefusal);
                     changesInEntries = index.changes();
                 }
                 return entries;
             }
         };
+    }
+
+    BroadcastTable.Rows<K, V> asOf(
+            LookupTime time, BroadcastPast.Table recorded, String stage, Consumer<RuntimeException> onRefusal) {
+        requireReadableKeys(onRefusal);
+        VersionChoice<K, V> choice = new VersionChoice<>(history, time, recorded, stage, onRefusal);
+        return new BroadcastTable.Rows<>() {
+            @Override
+            public Optional<V> get(K key) {
+                return choice.find(Row.Identity.of(table, key)).flatMap(row -> valueOf(row, onRefusal));
+            }
+
+            @Override
+            public List<Map.Entry<K, V>> entries() {
+                if (!choice.isWhole() || !choice.versions().equals(listedVersions)) {
+                    earlierEntries = decode(choice.rows(), onRefusal);
+                    listedVersions = choice.versions();
+                }
+                return earlierEntries;
+            }
+        };
+    }
+
+    private void requireReadableKeys(Consumer<RuntimeException> onRefusal) {
+        Optional<Row<K, V>> obstacle = index.obstacle();
+        if (obstacle.isPresent()) {
+            throw refuse(obstacle.get(), obstacle.get().keyFailure().orElseThrow(), onRefusal);
+        }
+    }
+
+    private List<Map.Entry<K, V>> decode(List<Row<K, V>> rows, Consumer<RuntimeException> onRefusal) {
+        return rows.stream()
+                .map(row -> Map.entry(row.key(), valueOf(row, onRefusal).orElseThrow()))
+                .toList();
     }
 
     private Optional<V> valueOf(Row<K, V> row, Consumer<RuntimeException> onRefusal) {

@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param hasHadRow whether any record so far was no tombstone
  */
 record KeyRecords<K, V>(List<Row<K, V>> records, Row<K, V> latest, boolean hasHadRow) {
-    private static final Comparator<Row<?, ?>> BETWEEN_PARTITIONS =
+    static final Comparator<Row<?, ?>> BETWEEN_PARTITIONS =
             Comparator.<Row<?, ?>>comparingLong(row -> row.timestampMillis).thenComparingInt(row -> row.partition);
 
     static <K, V> KeyRecords<K, V> of(Row<K, V> first) {
@@ -51,6 +51,15 @@ record KeyRecords<K, V>(List<Row<K, V>> records, Row<K, V> latest, boolean hasHa
         return latest.isTombstone()
                 ? records.stream().filter(row -> !row.isTombstone()).findFirst()
                 : Optional.empty();
+    }
+
+    Optional<Row<K, V>> lastIn(int partition) {
+        for (int i = records.size() - 1; i >= 0; i--) {
+            if (records.get(i).partition == partition) {
+                return Optional.of(records.get(i));
+            }
+        }
+        return Optional.empty();
     }
 
     long rowBytes() {

@@ -8,9 +8,12 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a broadcast table. Its key is decoded when it is read, and its value when a call first asks for that. */
@@ -82,6 +85,13 @@ final class Row<K, V> {
         this.identity = identify();
     }
 
+    /** Without those whose keys cannot be read. */
+    static <K, V> List<Row<K, V>> inKeyOrder(Stream<Row<K, V>> rows) {
+        return rows.filter(row -> row.identity.isDecoded())
+                .sorted(Comparator.comparing(Row::identity))
+                .toList();
+    }
+
     Identity identity() {
         return identity;
     }
@@ -93,6 +103,11 @@ final class Row<K, V> {
     /** Whether Kafka's compaction takes the two for records of one key. */
     boolean isCompactedWith(Row<K, V> other) {
         return partition == other.partition && Arrays.equals(keyBytes, other.keyBytes);
+    }
+
+    /** Whether a call could not tell the two apart. */
+    boolean readsAs(Row<K, V> other) {
+        return identity.equals(other.identity) && Arrays.equals(valueBytes, other.valueBytes);
     }
 
     int partitionBy(Partitioner partitioner, int partitions) {

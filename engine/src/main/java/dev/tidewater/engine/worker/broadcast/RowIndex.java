@@ -88,6 +88,17 @@ final class RowIndex<K, V> {
         return Optional.ofNullable(byKey.get(key)).map(KeyRecords::latest);
     }
 
+    Optional<Row<K, V>> findIn(int partition, Identity key) {
+        return Optional.ofNullable(byKey.get(key)).flatMap(records -> records.lastIn(partition));
+    }
+
+    /** As if the topic had no other partition. */
+    int rowCountIn(int partition) {
+        return (int) keys().flatMap(key -> key.lastIn(partition).stream())
+                .filter(row -> !row.isTombstone())
+                .count();
+    }
+
     Stream<KeyRecords<K, V>> keys() {
         return byKey.values().stream();
     }

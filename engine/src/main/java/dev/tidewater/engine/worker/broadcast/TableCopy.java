@@ -9,9 +9,12 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.time.JobClock;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -38,6 +41,7 @@ final class TableCopy<K, V> {
 
     private final BroadcastTable<K, V> table;
     private final Ports ports;
+    private final JobClock clock;
     private final Runnable wake;
     private final Backoff describing;
     private final Refill refill = new Refill();
@@ -48,7 +52,13 @@ final class TableCopy<K, V> {
 
     private long wantedNanos;
 
-    TableCopy(BroadcastTable<K, V> table, Ports ports, Runnable wake) {
+    /** Whether lookups wait for an operator to send records, and when that last ended. */
+    private boolean awaitsMending;
+
+    private long mendedMillis = Long.MIN_VALUE;
+
+    TableCopy(BroadcastTable<K, V> table, Ports ports, JobClock clock, Runnable wake) {
+        this.clock = clock;
         this.table = table;
         this.ports = ports;
         this.wake = wake;
@@ -58,7 +68,8 @@ final class TableCopy<K, V> {
     void start() {
         wantedNanos = ports.loop().nanos();
         describing.<Log.TopicInfo>persist(then -> ports.log().describeTopic(table.topic(), then), topic -> {
-            new Load(topic, new RowIndex<>(topic.partitions(), MAX_HELD_BYTES), new long[topic.partitions()]).start();
+            RowIndex<K, V> index = new RowIndex<>(topic.partitions(), MAX_HELD_BYTES);
+            new Load(topic, new TableHistory<>(index), new long[topic.partitions()]).start();
         });
     }
 
@@ -80,14 +91,62 @@ final class TableCopy<K, V> {
     }
 
     /** Only a call that was parked across the end of a load can find none that is whole. */
-    BroadcastTable.Rows<K, V> rows(Consumer<RuntimeException> onRefusal) {
-        if (load == null || load.confirmedNanos == Long.MIN_VALUE) {
+    DecodedRows<K, V> rows(Consumer<RuntimeException> onRefusal) {
+        if (!isShown()) {
             RuntimeException refusal =
                     new IllegalStateException("the broadcast table " + table.topic() + " is being read again");
             onRefusal.accept(refusal);
             throw refusal;
         }
-        return load.decoded.forCall(onRefusal);
+        return shown().decoded;
+    }
+
+    boolean isShown() {
+        return load != null && load.confirmedNanos != Long.MIN_VALUE;
+    }
+
+    boolean hasTopicOf(BroadcastPast.Table recorded) {
+        return recorded.topic().equals(table.topic());
+    }
+
+    /** Whether it shows the topic that a range has recorded, and that has needed no mending since a time. */
+    boolean continues(BroadcastPast.Table recorded, long sinceMillis) {
+        return recorded.topicId().equals(shown().topic.id()) && mendedMillis <= sinceMillis;
+    }
+
+    /** Its latest version, as that of a time. */
+    BroadcastPast.Table recordAt(long millis) {
+        TableHistory<K, V> history = shown().history;
+        return recordOf(millis, history.prefixesOf(history.latest()).orElseThrow());
+    }
+
+    /** The version of a later time, if that is another and is whole. */
+    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
+        TableHistory<K, V> history = shown().history;
+        return history.prefixesOf(history.versionAt(millis, ChangeTime.Reading.LATEST, recorded))
+                .filter(prefixes -> millis >= recorded.atMillis() && !prefixes.equals(recorded.prefixes()))
+                .map(prefixes -> recordOf(millis, prefixes))
+                .orElse(recorded);
+    }
+
+    long latestChangeMillis() {
+        return isShown() ? shown().history.latestMillis() : clock.nowMillis();
+    }
+
+    boolean mayHaveChangedBetween(long millis, long laterMillis) {
+        if (isShown() && shown().confirmedMillis >= laterMillis) {
+            return shown().history.mayHaveChangedBetween(millis, laterMillis);
+        }
+        var _ = covers(ports.loop().nanos());
+        return true;
+    }
+
+    private BroadcastPast.Table recordOf(long millis, List<BroadcastPast.Prefix> prefixes) {
+        return new BroadcastPast.Table(table.topic(), shown().topic.id(), millis, prefixes);
+    }
+
+    private Load shown() {
+        return Objects.requireNonNull(load);
     }
 
     Stream<Problem> problems() {
@@ -105,6 +164,7 @@ final class TableCopy<K, V> {
     private final class Load implements TableReader.Owner<K, V> {
         private final Log.TopicInfo topic;
         private final List<TableReader<K, V>> readers;
+        private final TableHistory<K, V> history;
         private final RowIndex<K, V> index;
 
         /** How far earlier passes have come in each partition. */
@@ -124,15 +184,19 @@ final class TableCopy<K, V> {
         private List<Log.Extent> ends = List.of();
 
         private long askedNanos;
+        private long askedMillis;
+        private long confirmedMillis;
 
-        Load(Log.TopicInfo topic, RowIndex<K, V> index, long[] passedOffsets) {
+        Load(Log.TopicInfo topic, TableHistory<K, V> history, long[] passedOffsets) {
             this.topic = topic;
-            this.index = index;
+            this.history = history;
+            this.index = history.index();
             this.passedOffsets = passedOffsets;
             this.readers = IntStream.range(0, topic.partitions())
                     .mapToObj(i -> new TableReader<>(table, new Partition(table.topic(), i, topic.id()), ports, this))
                     .toList();
-            this.decoded = new DecodedRows<>(table, index);
+            this.decoded = new DecodedRows<>(table, history);
+            history.growTo(topic.partitions());
         }
 
         void start() {
@@ -179,11 +243,20 @@ final class TableCopy<K, V> {
 
         @Override
         public void onRow(Row<K, V> row) {
-            switch (index.apply(row, row.offset < passedOffsets[row.partition])) {
+            boolean isRepeat = row.offset < passedOffsets[row.partition];
+            if (!isRepeat) {
+                history.add(row, clock.highestMillis());
+            }
+            switch (index.apply(row, isRepeat)) {
                 case TAKEN -> {}
                 case NEEDS_RELOAD -> reload();
-                case TOO_LARGE -> giveUp(TOO_LARGE);
+                case TOO_LARGE -> awaitMending(TOO_LARGE);
             }
+        }
+
+        @Override
+        public void onGap(int partition, long untilOffset) {
+            history.onGap(partition, untilOffset);
         }
 
         @Override
@@ -209,7 +282,13 @@ final class TableCopy<K, V> {
             ports.loop().schedule(RELOAD_PAUSE, TableCopy.this::start);
         }
 
+        private void awaitMending(String why) {
+            awaitsMending = true;
+            giveUp(why);
+        }
+
         private void confirm() {
+            askedMillis = clock.lowestMillis();
             long nowNanos = ports.loop().nanos();
             AllOf<Log.Extent> all = new AllOf<>(readers.size(), result -> {
                 if (isCurrent()) {
@@ -243,13 +322,14 @@ final class TableCopy<K, V> {
             }
             long[] offsets = readers.stream().mapToLong(TableReader::offset).toArray();
             if (index.rowBytes() > MAX_BYTES) {
-                giveUp(TOO_LARGE);
+                awaitMending(TOO_LARGE);
             } else if (!index.endPass()) {
-                new Load(topic, index, offsets).start();
+                history.onAnotherPass();
+                new Load(topic, history, offsets).start();
             } else {
                 refill.objectionTo(topic.id(), Arrays.stream(offsets).anyMatch(end -> end > 0), index.rowCount())
                         .or(this::strandedRow)
-                        .ifPresentOrElse(this::giveUp, this::publish);
+                        .ifPresentOrElse(this::awaitMending, () -> publish(offsets));
             }
         }
 
@@ -262,7 +342,11 @@ final class TableCopy<K, V> {
                     : Optional.empty();
         }
 
-        private void publish() {
+        private void publish(long[] offsets) {
+            history.onConfirmed(offsets, askedMillis);
+            confirmedMillis = askedMillis;
+            mendedMillis = awaitsMending ? clock.nowMillis() : mendedMillis;
+            awaitsMending = index.obstacle().isPresent();
             isFollowing = true;
             ends = List.of();
             confirmedNanos = askedNanos;
@@ -280,7 +364,7 @@ final class TableCopy<K, V> {
                 offsets[i] = Math.max(offsets[i], readers.get(i).offset());
             }
             index.onGrowth();
-            Load next = new Load(grown, index, offsets);
+            Load next = new Load(grown, history, offsets);
             next.isFollowing = true;
             next.start();
         }
@@ -300,6 +384,8 @@ final class TableCopy<K, V> {
             } else if (hasGrown || index.isOutdatedByItsCodec()) {
                 reload();
             } else {
+                // That bounds the time of a change whose timestamp is wrong.
+                var _ = covers(ports.loop().nanos());
                 checkLater();
             }
         }

@@ -32,6 +32,9 @@ final class TableReader<K, V> {
 
         void onRow(Row<K, V> row);
 
+        /** Compaction has removed records just before an offset. It is said before the rows of the same read. */
+        void onGap(int partition, long untilOffset);
+
         /** The reader's offset has moved. */
         void onRead();
 
@@ -104,7 +107,10 @@ final class TableReader<K, V> {
             case Result.Ok<Records>(Records records) -> {
                 backoff.succeeded();
                 heardMillis = ports.loop().wallMillis();
-                hasMetGaps |= records.flaws().stream().anyMatch(Records.Flaw::isRemoval);
+                records.flaws().stream().filter(Records.Flaw::isRemoval).forEach(gap -> {
+                    hasMetGaps = true;
+                    owner.onGap(partition.index(), gap.until());
+                });
                 passOn(records, 0);
             }
         }

@@ -53,7 +53,7 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
-import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
+import dev.tidewater.engine.worker.broadcast.CallLookups;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.PinnedPages;
@@ -113,7 +113,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private final TimerChanges timers;
     private final Emissions emissions;
     private final JoinCall<K, V> joinCall;
-    private final BroadcastCopies broadcasts;
+    private final CallLookups lookups;
     private final SourceMarker marker;
 
     private final ServiceReplies replies = new ServiceReplies();
@@ -145,6 +145,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private long leastNowMillis;
     private long timestampMillis;
     private boolean keyIsHot;
+    private boolean hasServiceFailed;
     private boolean hasGivenUp;
     private byte @Nullable [] givenUpValue;
 
@@ -154,7 +155,6 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
             JobTopology layout,
             TimeOfDay clock,
             Joins joins,
-            BroadcastCopies broadcasts,
             IntUnaryOperator maxRecordBytes,
             StateAccess.Shared shared,
             Function<Runnable, Coroutine> coroutines) {
@@ -164,7 +164,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
-        this.broadcasts = broadcasts;
+        this.lookups = new CallLookups(stage);
         this.marker = new SourceMarker(job, stage);
         this.layout = layout;
         this.clock = clock;
@@ -175,7 +175,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
-        this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, this));
+        this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, this), lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 
@@ -362,6 +362,10 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         return outcome;
     }
 
+    public CallLookups lookups() {
+        return lookups;
+    }
+
     public WriteSet writes() {
         return access.writes();
     }
@@ -463,6 +467,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                     new Outcome.Asks(service, token -> () -> service.handler().handle(request, token)));
         }
         if (reply.failure() != null) {
+            hasServiceFailed = true;
             throw new ServiceException(service.name(), reply.failure());
         }
         return (A) reply.answer();
@@ -477,7 +482,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     @Override
     public <BK, BV> BroadcastTable.Rows<BK, BV> rows(BroadcastTable<BK, BV> table) {
         parking.requireItsThread();
-        return broadcasts.rows(table, stage, refused -> refusal = refused);
+        return lookups.rows(table, refused -> refusal = refused);
     }
 
     @Override
@@ -539,7 +544,33 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         return refusal == null ? outcome : new Outcome.Failed(refusal);
     }
 
+    /**
+     * A call that fails on the broadcast tables of its time would block its range for ever, so it sees the latest, which an operator can
+     * mend. A failure that would have passed anyway is told from that by a second try.
+     */
     private Outcome attempt() {
+        Outcome outcome = attemptWith(false);
+        if (!mayFailForItsRows(outcome)) {
+            return outcome;
+        }
+        outcome = attemptWith(true);
+        if (outcome instanceof Outcome.Failed || parking.isAbandoned()) {
+            return outcome;
+        }
+        outcome = attemptWith(false);
+        return mayFailForItsRows(outcome) ? attemptWith(true) : outcome;
+    }
+
+    private boolean mayFailForItsRows(Outcome outcome) {
+        return outcome instanceof Outcome.Failed(Throwable why)
+                && lookups.mayHaveSeenEarlierRows()
+                && !parking.isAbandoned()
+                && !hasServiceFailed
+                && !(why instanceof JoinOrderException || why instanceof UnknownSchemaException);
+    }
+
+    private Outcome attemptWith(boolean latestRows) {
+        lookups.showLatest(latestRows);
         Outcome outcome = runCode();
         onContextUsed = null;
         return unlessRefused(timers.isUnwinding() && !parking.isAbandoned() ? runCode() : outcome);
@@ -565,7 +596,13 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         sourceMark = Optional.empty();
         hasGivenUp = false;
         givenUpValue = null;
+        hasServiceFailed = false;
         joinCall.begin();
+        if (timer != null) {
+            lookups.beginTimer(ofKey.hash(), timer);
+        } else {
+            lookups.beginEvent(ofKey.hash(), Objects.requireNonNull(records), index);
+        }
     }
 
     private Outcome runCode() {
@@ -651,6 +688,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private Outcome joinHeld(CachedKey ofKey, JoinTimer due, JoinState.HeldEvent event) {
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
+        lookups.beginHeld(event.source());
         try {
             joinCall.join(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), event);
             if (isTooLarge(ofKey)) {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.worker.broadcast.CallLookups;
 import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;
@@ -21,10 +22,12 @@ final class JoinCall<K, V> {
     private final Joins joins;
     private final int stageNumber;
     private final AlignedJoin<K, V> join;
+    private final CallLookups lookups;
     private @Nullable InputProgress range;
     private @Nullable HeldEvent released;
 
-    JoinCall(Joins joins, int stageNumber, AlignedJoin<K, V> join) {
+    JoinCall(Joins joins, int stageNumber, AlignedJoin<K, V> join, CallLookups lookups) {
+        this.lookups = lookups;
         this.joins = joins;
         this.stageNumber = stageNumber;
         this.join = join;
@@ -72,7 +75,9 @@ final class JoinCall<K, V> {
             @Nullable Records records,
             int index) {
         if (!joins.needsSourceIn(output)) {
-            return Envelope.ofEvent(timestampMillis, value);
+            return joins.lookupsNeedSourceIn(output)
+                    ? Envelope.ofEvent(timestampMillis, lookups.passOn(), value)
+                    : Envelope.ofEvent(timestampMillis, value);
         }
         SourceTime source = timer != null ? sourceOf(timer) : sourceOf(Objects.requireNonNull(records), index);
         return joins.envelope(output, timestampMillis, source, value);
@@ -83,9 +88,8 @@ final class JoinCall<K, V> {
     }
 
     private SourceTime sourceOf(Records records, int index) {
-        Stamper stamper = records.areStampedByBroker() ? Stamper.BROKER : Stamper.SENDER;
         return range instanceof ConfirmedEnds
-                ? joins.newSource(records.timestamps()[index], stamper, range)
+                ? joins.newSource(records.timestamps()[index], Stamper.of(records), range)
                 : Envelope.sourceOf(records, index);
     }
 

@@ -9,12 +9,12 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.BoundedLateness;
-import dev.tidewater.engine.time.BroadcastRows;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.FutureRecords;
 import dev.tidewater.engine.time.JobClock;
@@ -26,7 +26,10 @@ import dev.tidewater.engine.time.TimeLeaps;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
+import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.StateAccess;
+import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -40,6 +43,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The job's stages as one term runs them. */
 public final class Stages {
@@ -85,12 +89,10 @@ public final class Stages {
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(
-                    job, stage, layout, clock, joins, broadcasts, maxRecordBytes, shared, Coroutine::plain));
+            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(
-                            job, stage, layout, clock, joins, broadcasts, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, loop::coroutine)));
         }
     }
 
@@ -142,6 +144,22 @@ public final class Stages {
         return broadcasts;
     }
 
+    /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
+    public @Nullable RangeLookups newLookups(Checkpoint start, RangeInput input, @Nullable InputProgress progress) {
+        int number = layout.stageOf(start.range().partition());
+        return joins.leadsToLookups(number)
+                ? new RangeLookups(
+                        job.stages().get(number),
+                        number,
+                        broadcasts,
+                        joins,
+                        clock,
+                        input,
+                        progress,
+                        start.broadcastPast())
+                : null;
+    }
+
     public Joins joins() {
         return joins;
     }
@@ -179,11 +197,13 @@ public final class Stages {
             UnaryOperator<BoundedLateness.Timestamps> guard,
             TimeLeaps.Surroundings surroundings,
             UsedTimes used,
-            Frontier.Reader reader) {
+            Frontier.Reader reader,
+            @Nullable RangeLookups lookups) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
             return Optional.ofNullable(stage.eventTime())
-                    .map(time -> boundedLateness(stage, time, partition, history, commits, guard, surroundings, used));
+                    .map(time -> boundedLateness(
+                            stage, time, partition, history, commits, guard, surroundings, used, lookups));
         }
         return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
     }
@@ -202,13 +222,14 @@ public final class Stages {
             LongSupplier commits,
             UnaryOperator<BoundedLateness.Timestamps> guard,
             TimeLeaps.Surroundings surroundings,
-            UsedTimes used) {
+            UsedTimes used,
+            @Nullable RangeLookups lookups) {
         int index = layout.locate(partition).index();
         String skip = "tidewater skip-record --force --stage %s --topic %s --partition %d --offset"
                 .formatted(stage.name(), stage.input(), index);
         RecordTimes<?, ?> times = new RecordTimes<>(stage, index, history);
-        BroadcastRows tables = broadcasts.forDryCalls(stage);
-        BoundedLateness.Timestamps accepted = (records, at) -> times.ofAccepted(records, at, tables);
+        BoundedLateness.Timestamps accepted = (records, at) ->
+                times.ofAccepted(records, at, lookups == null ? null : lookups.forDryCall(records, at));
         return new BoundedLateness(
                 time,
                 guard.apply(times),

@@ -22,6 +22,10 @@ public final class JoinOrderException extends RuntimeException {
                                 new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL).command()));
     }
 
+    public JoinOrderException(String question) {
+        super(question);
+    }
+
     public Problem problemAt(CallSite site) {
         return TimeProblem.JOIN_ORDER.of(site.partition(), String.valueOf(getMessage()));
     }

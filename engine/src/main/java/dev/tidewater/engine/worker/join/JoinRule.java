@@ -74,8 +74,7 @@ final class JoinRule {
                 && !clock.hasLeapt();
     }
 
-    /** The earliest time of day that a reading of the {@link ProgressClock} can stand for. */
     long timeOfDayAt(long millis) {
-        return timeOfDay.lowestMillis() - (clock.nowMillis() - millis);
+        return clock.timeOfDayAt(millis, timeOfDay);
     }
 }

@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
@@ -17,8 +17,9 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,10 @@ public final class Joins {
     private final TimeOfDay timeOfDay;
 
     /** The stages that have a join, or send to one directly or through others. */
-    private final BitSet involved = new BitSet();
+    private final StagesOnTheWay involved;
 
-    /** For each of the job's outputs, the involved stage that reads it, or -1. */
-    private final int[] readers;
+    /** The same for broadcast tables. Those stages pass on source times, but send no marks. */
+    private final StagesOnTheWay toLookups;
 
     /** For each join's stage, the time up to which the changes that are read belong to the table's load. */
     private final long[] loadMillis;
@@ -50,13 +51,9 @@ public final class Joins {
         this.clock = clock;
         this.topology = topology;
         List<Stage<?, ?>> stages = job.stages();
-        for (int stage = stages.size() - 1; stage >= 0; stage--) {
-            if (involved.get(stage) || stages.get(stage).tableLookup() != null) {
-                involved.set(stage);
-                job.sendersTo(stages.get(stage)).forEach(sender -> involved.set(stages.indexOf(sender)));
-            }
-        }
-        this.readers = job.outputs().stream().mapToInt(this::readerOf).toArray();
+        this.involved = new StagesOnTheWay(job, stage -> stage.tableLookup() != null);
+        this.toLookups =
+                new StagesOnTheWay(job, stage -> !stage.broadcastTables().isEmpty());
         this.loadMillis = new long[stages.size()];
         this.loadStartMillis = new long[stages.size()];
         Arrays.fill(loadMillis, WatermarkRule.NONE);
@@ -85,12 +82,46 @@ public final class Joins {
         return !involved.isEmpty() && !areAligned();
     }
 
+    /** Whether the job has a broadcast table, and its calls see that as of their own times. */
+    public boolean timesLookups() {
+        return !toLookups.isEmpty() && topology.has(Feature.BROADCAST_VERSIONS);
+    }
+
+    public boolean leadsToLookups(int stage) {
+        return toLookups.include(stage);
+    }
+
+    /** As {@link #needsSourceIn}, for broadcast tables. */
+    public boolean lookupsNeedSourceIn(int output) {
+        return toLookups.readerOf(output) >= 0 && timesLookups();
+    }
+
+    public Optional<JoinOrder> orderOf(int stage) {
+        return topology.inputs().get(stage).state().past().joinOrder();
+    }
+
+    /** A time of day after which all that a range has yet to process reached Kafka. Only one that reads an input can know of one. */
+    public OptionalLong unreadSinceMillis(@Nullable InputProgress range) {
+        long millis = range instanceof ConfirmedEnds ends ? ends.reachedMillis() : WatermarkRule.NONE;
+        return millis == WatermarkRule.NONE
+                ? OptionalLong.empty()
+                : OptionalLong.of(clock.timeOfDayAt(millis, timeOfDay));
+    }
+
+    public SourceTime inTimesOfDay(SourceTime source) {
+        return new SourceTime(
+                source.stampMillis(),
+                clock.timeOfDayAt(source.sentAfterMillis(), timeOfDay),
+                clock.timeOfDayAt(source.readMillis(), timeOfDay),
+                source.stamper());
+    }
+
     public boolean involves(int stage) {
-        return involved.get(stage);
+        return involved.include(stage);
     }
 
     /**
-     * Null if the range has nothing to do with a join. A join's range that cuts a key group can have no timers, so it takes
+     * Null if the range has nothing to do with a join, and reads no input for lookups. A join's range that cuts a key group can have no timers, so it takes
      * records as they arrive. Only an earlier build makes such a range, and the leader replaces it.
      *
      * @param sources the range's, with its home partition first
@@ -98,10 +129,10 @@ public final class Joins {
     public @Nullable InputProgress newProgress(List<InputQueue> sources, CoverageSink coverage) {
         InputQueue input = sources.getFirst();
         int number = topology.stageOf(input.range().partition());
-        if (!involved.get(number)) {
+        Stage<?, ?> stage = job.stages().get(number);
+        if (!involved.include(number) && (stage.isInternal() || !leadsToLookups(number))) {
             return null;
         }
-        Stage<?, ?> stage = job.stages().get(number);
         if (!stage.isInternal()) {
             return new ConfirmedEnds(sources, clock);
         }
@@ -116,11 +147,7 @@ public final class Joins {
                 coverage,
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
-                new JoinRule(
-                        clock,
-                        timeOfDay,
-                        () -> loadStartMillis[number],
-                        () -> topology.inputs().get(number).state().past().joinOrder()));
+                new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> orderOf(number)));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */
@@ -133,12 +160,12 @@ public final class Joins {
 
     /** Of the range that makes a call in this stage now. */
     public @Nullable InputProgress progressIn(int stage) {
-        return involved.get(stage) ? running : null;
+        return involved.include(stage) ? running : null;
     }
 
     /** Whether records need their {@link SourceTime} in the output with this place among the job's. */
     public boolean needsSourceIn(int output) {
-        return readers[output] >= 0 && areAligned();
+        return involved.readerOf(output) >= 0 && areAligned();
     }
 
     /** Of a record that has just been read from one of the job's inputs, or of a timer that fires. */
@@ -155,11 +182,11 @@ public final class Joins {
 
     /** The rows that a new job loads are marked, so that a backfill sees them all. */
     public byte[] envelope(int output, long timestampMillis, SourceTime source, byte[] value) {
-        TableLookup<?, ?> lookup = job.stages().get(readers[output]).tableLookup();
+        TableLookup<?, ?> lookup = job.stages().get(involved.readerOf(output)).tableLookup();
         boolean isLoaded = lookup != null
-                && source.readMillis() <= loadMillis[readers[output]]
+                && source.readMillis() <= loadMillis[involved.readerOf(output)]
                 && lookup.isChange(value, 0, value.length);
-        long startMillis = loadStartMillis[readers[output]];
+        long startMillis = loadStartMillis[involved.readerOf(output)];
         return Envelope.ofEvent(timestampMillis, isLoaded ? source.inLoadSince(startMillis) : source, value);
     }
 
@@ -209,14 +236,5 @@ public final class Joins {
         return involved.stream()
                 .filter(stage -> stages.contains(job.stages().get(stage).name()))
                 .flatMap(topology::partitionsOf);
-    }
-
-    private int readerOf(Output<?, ?> output) {
-        return involved.stream()
-                .filter(stage -> output.isInternal()
-                        && job.stages().get(stage).isInternal()
-                        && job.stages().get(stage).input().equals(output.topic()))
-                .findAny()
-                .orElse(-1);
     }
 }

@@ -11,6 +11,7 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
+import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -53,6 +54,7 @@ final class CallWindow {
     private final @Nullable RangeTimers timers;
     private final RangeKeys keys;
     private final @Nullable BroadcastGate broadcasts;
+    private final @Nullable RangeLookups lookups;
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
     private final CallRunner runner;
@@ -79,7 +81,9 @@ final class CallWindow {
             @Nullable RangeTimers timers,
             RangeKeys keys,
             UndeclaredStates.OfRange undeclared,
-            @Nullable BroadcastGate broadcasts) {
+            @Nullable BroadcastGate broadcasts,
+            @Nullable RangeLookups lookups) {
+        this.lookups = lookups;
         this.broadcasts = broadcasts;
         this.undeclared = undeclared;
         this.partition = input.range().partition();
@@ -174,6 +178,7 @@ final class CallWindow {
 
     /** Says that the head has taken effect on a key, or has been set aside. It must still be at the head of the input. */
     void endTurn(CachedKey key, boolean wasTimer) {
+        headCall().lookups().onTurnEnded();
         if (calls.isEmpty()) {
             return;
         }
@@ -259,6 +264,7 @@ final class CallWindow {
                         ? input.placeOf(records, index, watermark)
                         : SourcePlace.UNKNOWN;
         JobCall<?, ?> call = workshop.stages().borrow(partition, undeclared, places);
+        call.lookups().serve(lookups);
         call.gateBy(workshop.facilities().features());
         return call;
     }

@@ -29,6 +29,7 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
+import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.Emitted;
@@ -94,6 +95,7 @@ public final class RangeProcessor {
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
+    private final BroadcastRecorder recorder;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -119,7 +121,8 @@ public final class RangeProcessor {
             InputQueue home,
             RangeInput input,
             RangeState state,
-            @Nullable InputProgress progress) {
+            @Nullable InputProgress progress,
+            @Nullable RangeLookups lookups) {
         this.workshop = workshop;
         this.sealed = start;
         this.loop = workshop.facilities().ports().loop();
@@ -145,7 +148,9 @@ public final class RangeProcessor {
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
-        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts);
+        this.window =
+                new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts, lookups);
+        this.recorder = new BroadcastRecorder(lookups);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.parts = new PartitionParts(workshop);
@@ -162,7 +167,7 @@ public final class RangeProcessor {
         return undeclared;
     }
 
-    /** Null unless its stage has a join or leads to one. */
+    /** Null unless its stage has a join or leads to one, or reads an input that leads to a broadcast lookup. */
     public @Nullable InputProgress progress() {
         return progress;
     }
@@ -222,6 +227,9 @@ public final class RangeProcessor {
 
     void tick() {
         state.tick();
+        if (recorder.tick(sealed, loop.nanos())) {
+            workshop.committer().commitSoon();
+        }
         Checkpoint reached =
                 sealed.advancedTo(position(), sealed.source().watermark()).advancedBy(advances());
         load.tick(
@@ -246,6 +254,7 @@ public final class RangeProcessor {
         stopHomeWatermark = home.watermark();
         stopAdvances = input.advances();
         stopped = true;
+        recorder.stop();
         window.close();
     }
 
@@ -278,6 +287,7 @@ public final class RangeProcessor {
                 && added.isEmpty()
                 && changes.isEmpty()
                 && !firstSight
+                && !recorder.isDue()
                 && future.isEmpty()) {
             sealed = input.withAppendTimes(sealed);
             return Optional.empty();
@@ -292,7 +302,16 @@ public final class RangeProcessor {
         }
         byte[] groups = changes.drain();
         JournalRecord.Section section = new JournalRecord.Section(
-                sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes, added);
+                sealed.epoch(),
+                offset,
+                watermark,
+                groups,
+                readEnds,
+                skipped,
+                future,
+                notes,
+                added,
+                recorder.seal(loop.nanos()));
         sealed = input.withAppendTimes(section.applyTo(sealed));
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -552,6 +571,7 @@ public final class RangeProcessor {
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
+                window.headCall().lookups().onEventAccepted(window.headCall().timestampMillis());
                 yield accept(key, null);
             }
             case Outcome.Waits _ -> false;
@@ -649,7 +669,12 @@ public final class RangeProcessor {
         if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()))) {
             return skipOrBlock(key, due.get());
         }
-        switch (window.fire(key, due.get(), nowMillis)) {
+        Outcome outcome = window.fire(key, due.get(), nowMillis);
+        if (!(outcome instanceof Outcome.Waits) && window.headCall().lookups().wasTooEarlyFor(timer)) {
+            window.onBlocked();
+            return true;
+        }
+        switch (outcome) {
             case Outcome.Done _, Outcome.Late _ -> {
                 if (!keepsWhatWasGivenUp(due.get())) {
                     return block(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
@@ -745,7 +770,9 @@ public final class RangeProcessor {
     private List<Emitted> uncombined(CachedKey key, @Nullable KeyedTimer timer) {
         List<Emitted> emitted = window.headCall().emitted();
         CombinedRecords combined = workshop.draft().combined();
-        if (!combined.isActive() || emitted.isEmpty()) {
+        if (!combined.isActive()
+                || emitted.isEmpty()
+                || window.headCall().lookups().hasPassedOnAnEarlierTime()) {
             return emitted;
         }
         int partition =

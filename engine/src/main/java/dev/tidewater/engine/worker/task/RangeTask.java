@@ -19,12 +19,14 @@ import dev.tidewater.engine.protocol.VerdictReport;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.call.RecentFences;
 import dev.tidewater.engine.worker.commit.InheritedOutputs;
 import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.MergedInput;
+import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
 import java.time.Duration;
@@ -408,10 +410,12 @@ public final class RangeTask implements Participant {
                 .newProgress(
                         merged == null ? List.of(input) : merged.queues().toList(),
                         workshop.facilities().ports().witness());
-        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY);
+        RangeInput all = merged == null ? input : merged;
+        RangeLookups lookups = workshop.stages().newLookups(start, all, progress);
+        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
                 workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
-        processor = new RangeProcessor(workshop, start, input, merged == null ? input : merged, state, progress);
+        processor = new RangeProcessor(workshop, start, input, all, state, progress, lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
@@ -423,11 +427,11 @@ public final class RangeTask implements Participant {
         releaseIfSucceeded();
     }
 
-    private void startSources(Checkpoint start, Frontier.Reader marks) {
+    private void startSources(Checkpoint start, Frontier.Reader marks, @Nullable RangeLookups lookups) {
         JobTopology layout = workshop.inputs().layout();
         sources = start.sources(layout.locate(range().partition()).index())
                 .map(source -> new SourceReader(
-                        workshop, start, source, merged == null ? input : merged.queueOf(source), marks))
+                        workshop, start, source, merged == null ? input : merged.queueOf(source), marks, lookups))
                 .toList();
         sources.forEach(source -> source.startAt(start));
     }

@@ -20,6 +20,7 @@ import dev.tidewater.engine.time.TimeLeaps;
 import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.DryCallGate;
+import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -40,12 +41,20 @@ final class SourceReader implements TimeLeaps.Surroundings {
     private final Frontier.Reader marks;
     private final SchemaGate schemas;
     private final @Nullable DryCallGate broadcasts;
+    private final @Nullable RangeLookups lookups;
     private boolean awaitsBroadcasts;
 
     /** It remembers nothing for a range that has its partition to itself, since no other needs its agreement. */
     private final UsedTimes usedTimes;
 
-    SourceReader(TaskContext context, Checkpoint start, Source source, InputQueue queue, Frontier.Reader marks) {
+    SourceReader(
+            TaskContext context,
+            Checkpoint start,
+            Source source,
+            InputQueue queue,
+            Frontier.Reader marks,
+            @Nullable RangeLookups lookups) {
+        this.lookups = lookups;
         this.context = context;
         this.epoch = start.epoch();
         this.source = source;
@@ -74,7 +83,14 @@ final class SourceReader implements TimeLeaps.Surroundings {
     void startAt(Checkpoint checkpoint) {
         Optional<WatermarkRule> rule = context.stages()
                 .newWatermarkRule(
-                        partition, history, context.committer()::counted, this::watched, this, usedTimes, marks);
+                        partition,
+                        history,
+                        context.committer()::counted,
+                        this::watched,
+                        this,
+                        usedTimes,
+                        marks,
+                        lookups);
         rule.ifPresent(
                 it -> it.awaitSendersFor(context.facilities().ports().log().reconnectTime()));
         queue.start(checkpoint.in(source), rule);

@@ -15,7 +15,6 @@ import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.Watermark;
-import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
@@ -55,7 +54,6 @@ final class OneCommit {
                 layout,
                 () -> 0,
                 new Joins(job, layout, new ProgressClock(() -> 0, () -> 0), () -> 0),
-                BroadcastCopies.NONE,
                 output -> Math.min(topicLimit, draft.maxRecordBytes(output)),
                 new StateAccess.Shared(),
                 Coroutine::plain);

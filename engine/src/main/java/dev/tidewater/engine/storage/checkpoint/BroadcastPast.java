@@ -1,0 +1,75 @@
+package dev.tidewater.engine.storage.checkpoint;
+
+import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.wire.Field;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What a range's next owner needs in order to show each call the same broadcast tables as this one would. All times are times of day.
+ *
+ * @param sinceMillis when the range began to read these tables. Events from before then are a backfill
+ * @param reachedMillis none of its calls has had a later time, except in the leads
+ * @param leads the parts of a joined range that had come further
+ * @param backfillMillis the time of the latest change that a backfill has seen
+ * @param sentAfterMillis its unread input reached Kafka after this time
+ * @param earlyMillis by how much the timestamps of its input were too early when it last kept up, or 0
+ */
+public record BroadcastPast(
+        @Field(1) long sinceMillis,
+        @Field(2) long reachedMillis,
+        @Field(3) List<Lead> leads,
+        @Field(4) long backfillMillis,
+        @Field(5) long sentAfterMillis,
+        @Field(6) long earlyMillis,
+        @Field(7) List<Table> tables) {
+    public record Lead(@Field(1) Slice slice, @Field(2) long reachedMillis) {}
+
+    /** A table as it was at one time, by partition. */
+    public record Table(
+            @Field(1) String topic,
+            @Field(2) TopicId topicId,
+            @Field(3) long atMillis,
+            @Field(4) List<Prefix> prefixes) {}
+
+    /** @param rows how many keys had a row before the offset. A reader that finds fewer knows that compaction has taken some */
+    public record Prefix(@Field(1) long offset, @Field(2) int rows) {}
+
+    /** For the keys of a slice that these ranges held. It is empty unless all of them have one. */
+    public static Optional<BroadcastPast> inherit(Slice bounds, List<Checkpoint> predecessors) {
+        List<BroadcastPast> parts = predecessors.stream()
+                .flatMap(part -> part.broadcastPast().stream())
+                .sorted(Comparator.comparingLong(BroadcastPast::reachedMillis))
+                .toList();
+        if (parts.isEmpty() || parts.size() < predecessors.size()) {
+            return Optional.empty();
+        }
+        BroadcastPast slowest = parts.getFirst();
+        List<Lead> leads = predecessors.stream()
+                .flatMap(BroadcastPast::leadsOf)
+                .filter(lead -> lead.reachedMillis > slowest.reachedMillis && lead.slice.overlaps(bounds))
+                .toList();
+        return Optional.of(new BroadcastPast(
+                parts.stream().mapToLong(BroadcastPast::sinceMillis).max().orElseThrow(),
+                slowest.reachedMillis,
+                leads,
+                parts.stream().mapToLong(BroadcastPast::backfillMillis).max().orElseThrow(),
+                parts.stream().mapToLong(BroadcastPast::sentAfterMillis).min().orElseThrow(),
+                parts.stream().mapToLong(BroadcastPast::earlyMillis).max().orElseThrow(),
+                slowest.tables));
+    }
+
+    /** For keys that have changed partitions, so that a slice no longer says which they are. */
+    public BroadcastPast withoutLeads() {
+        return new BroadcastPast(
+                sinceMillis, reachedMillis, List.of(), backfillMillis, sentAfterMillis, earlyMillis, tables);
+    }
+
+    private static Stream<Lead> leadsOf(Checkpoint part) {
+        BroadcastPast past = part.broadcastPast().orElseThrow();
+        return Stream.concat(Stream.of(new Lead(part.range().slice(), past.reachedMillis)), past.leads.stream());
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.time.SourceTime;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a call that looks at broadcast tables. Calls run ahead of their turns and more than once, so its range learns of it only when
+ * it has taken effect.
+ */
+public final class CallLookups {
+    private final Stage<?, ?> stage;
+    private @Nullable RangeLookups range;
+    private SourceTime source = SourceTime.UNKNOWN;
+    private LookupTime time = LookupTime.TIMELESS;
+
+    /** Null until the call looks at a table. */
+    private @Nullable LookupTime shown;
+
+    private int hash;
+    private long dueMillis = RangeLookups.NOW;
+    private boolean hasPassedItsTimeOn;
+    private boolean showsLatest;
+
+    public CallLookups(Stage<?, ?> stage) {
+        this.stage = stage;
+    }
+
+    /** Says which range its next calls are for. */
+    public void serve(@Nullable RangeLookups ofRange) {
+        range = ofRange;
+    }
+
+    public void beginEvent(int keyHash, Records records, int index) {
+        if (range != null) {
+            begin(range, keyHash, range.sourceOf(records, index), RangeLookups.NOW);
+        }
+    }
+
+    public void beginTimer(int keyHash, Timer timer) {
+        if (range != null) {
+            long due = range.dueMillisOf(timer);
+            begin(range, keyHash, range.sourceAt(due), due);
+        }
+    }
+
+    /** For an event that a join has held. */
+    public void beginHeld(SourceTime ofEvent) {
+        if (range != null) {
+            begin(range, hash, range.fromEnvelope(ofEvent), RangeLookups.NOW);
+        }
+    }
+
+    /** Whether its next attempts see the latest tables, whatever their time. */
+    public void showLatest(boolean latest) {
+        showsLatest = latest;
+    }
+
+    /** @param onRefusal is given each exception before it is thrown. None is the fault of the call's event */
+    public <K, V> BroadcastTable.Rows<K, V> rows(BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
+        if (range == null) {
+            throw BroadcastCopies.refuseUnnamed(table, stage, onRefusal);
+        }
+        if (shown == null) {
+            shown = showsLatest ? LookupTime.TIMELESS : range.forKey(time, hash);
+        }
+        return range.rows(table, shown, onRefusal);
+    }
+
+    public boolean mayHaveSeenEarlierRows() {
+        return shown != null && !shown.isLatest();
+    }
+
+    /** For a record that the call sends towards a later stage's lookups. */
+    public SourceTime passOn() {
+        hasPassedItsTimeOn = true;
+        return source;
+    }
+
+    /** Such records must not be combined, since a partial aggregate has no place for their times. */
+    public boolean hasPassedOnAnEarlierTime() {
+        return hasPassedItsTimeOn && !time.isLatest();
+    }
+
+    /** Whether a timer's call was made before the event that made it due had taken effect, and went by too early a time. */
+    public boolean wasTooEarlyFor(Timer timer) {
+        return range != null
+                && (shown != null || hasPassedItsTimeOn)
+                && timer.domain() == Timer.Domain.EVENT_TIME
+                && dueMillis < range.dueMillisOf(timer);
+    }
+
+    public void onEventAccepted(long eventMillis) {
+        if (range != null) {
+            range.onEvent(source, time, eventMillis);
+        }
+    }
+
+    public void onTurnEnded() {
+        if (range != null && shown != null) {
+            range.onSeen(hash, shown);
+        }
+    }
+
+    private void begin(RangeLookups ofRange, int keyHash, SourceTime ofCall, long due) {
+        hash = keyHash;
+        source = ofCall;
+        dueMillis = due;
+        time = ofRange.timeOf(ofCall);
+        shown = null;
+        hasPassedItsTimeOn = false;
+    }
+}

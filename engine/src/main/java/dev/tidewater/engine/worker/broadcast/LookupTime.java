@@ -1,0 +1,85 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+
+/**
+ * The time of day as of which one call sees the broadcast tables. If it is in doubt, it lies between two times, and the call goes on only
+ * while both give it the same rows.
+ */
+record LookupTime(Kind kind, long millis, long untilMillis) {
+    /** A move, a failover or a restart takes less. Within a doubt that is no longer, the later table counts, since that keeps every promise. */
+    private static final long BRIEF_MILLIS = 15_000;
+
+    static final LookupTime PROMPT = new LookupTime(Kind.PROMPT, Long.MAX_VALUE, Long.MAX_VALUE);
+    static final LookupTime TIMELESS = new LookupTime(Kind.TIMELESS, Long.MAX_VALUE, Long.MAX_VALUE);
+
+    enum Kind {
+        /** The job keeps up, so the latest tables are those of the call's time. */
+        PROMPT,
+
+        /** Its time says nothing about the tables, as in a backfill. It sees the latest. */
+        TIMELESS,
+
+        BEHIND,
+
+        /** It is behind, and an operator has said that all timestamps are right. */
+        STAMPED
+    }
+
+    static boolean isBrief(long fromMillis, long untilMillis) {
+        return fromMillis >= untilMillis - BRIEF_MILLIS;
+    }
+
+    /**
+     * @param source in times of day
+     * @param sinceMillis what was sent before then is a backfill
+     * @param isRecent whether the source was read a moment ago
+     * @param highestMillis the latest that the time can be now
+     */
+    static LookupTime of(SourceTime source, long sinceMillis, boolean byStamps, boolean isRecent, long highestMillis) {
+        long stamp = source.stampMillis();
+        long sentAfter = source.sentAfterMillis();
+        boolean isSenders = source.stamper() == Stamper.SENDER;
+        if (byStamps && isSenders && stamp > sinceMillis && source.isStampedEarly()) {
+            return at(Math.max(stamp, sentAfter - SourceTime.LONGEST_DELIVERY.toMillis()), true);
+        }
+        if (source.isPrompt() && isRecent) {
+            return PROMPT;
+        }
+        boolean goesByReading = source.isPrompt() || source.stamper() == Stamper.OTHER;
+        long millis = goesByReading ? Math.max(stamp, source.readMillis()) : stamp;
+        if (millis <= sinceMillis) {
+            return TIMELESS;
+        }
+        if (goesByReading || byStamps || !isSenders) {
+            return at(Math.max(millis, sentAfter), byStamps);
+        }
+        if (source.isStampedEarly() || stamp > highestMillis + SourceTime.SENDING_MILLIS) {
+            return isBrief(sentAfter, source.readMillis())
+                    ? at(source.readMillis(), false)
+                    : new LookupTime(Kind.BEHIND, Math.max(sentAfter, sinceMillis), source.readMillis());
+        }
+        return at(Math.max(stamp, sentAfter), false);
+    }
+
+    private static LookupTime at(long millis, boolean byStamps) {
+        return new LookupTime(byStamps ? Kind.STAMPED : Kind.BEHIND, millis, millis);
+    }
+
+    boolean isLatest() {
+        return kind == Kind.PROMPT || kind == Kind.TIMELESS;
+    }
+
+    LookupTime notBefore(long leastMillis) {
+        return new LookupTime(kind, Math.max(millis, leastMillis), Math.max(untilMillis, leastMillis));
+    }
+
+    /** For a key that may have seen the tables of another time. If that is much later, the call cannot both have its own and not go back. */
+    LookupTime after(long seenMillis) {
+        if (isBrief(millis, seenMillis)) {
+            return notBefore(seenMillis);
+        }
+        return kind == Kind.STAMPED ? this : new LookupTime(kind, millis, Math.max(untilMillis, seenMillis));
+    }
+}

@@ -1,0 +1,240 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.time.BroadcastRows;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.join.Joins;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each call of one range its {@link LookupTime}. A range has one if its stage reads a broadcast table, or sends to one that does.
+ * Its {@link SourceTime}s are all in times of day.
+ */
+public final class RangeLookups {
+    /** The time of a timer that would not have fired before now, even if the range had kept up. */
+    static final long NOW = Long.MAX_VALUE;
+
+    private final Stage<?, ?> stage;
+    private final int stageNumber;
+    private final BroadcastCopies copies;
+    private final Joins joins;
+    private final JobClock clock;
+    private final RangeInput input;
+    private final @Nullable InputProgress progress;
+    private final RecordedTables tables;
+    private final DueTimes dueTimes;
+
+    /** The times of the tables that keys have seen, in calls with times of their own and in those without. */
+    private final KeyTimes seen;
+
+    private final KeyTimes seenInBackfill;
+    private List<BroadcastPast.Lead> leads;
+    private long reachedMillis;
+    private long earlyMillis;
+    private final long inheritedSentAfterMillis;
+
+    public RangeLookups(
+            Stage<?, ?> stage,
+            int stageNumber,
+            BroadcastCopies copies,
+            Joins joins,
+            JobClock clock,
+            RangeInput input,
+            @Nullable InputProgress progress,
+            Optional<BroadcastPast> inherited) {
+        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of()));
+        this.stage = stage;
+        this.stageNumber = stageNumber;
+        this.copies = copies;
+        this.joins = joins;
+        this.clock = clock;
+        this.input = input;
+        this.progress = progress;
+        this.tables = new RecordedTables(copies.readBy(stage), clock, inherited);
+        this.dueTimes = new DueTimes(copies);
+        this.seen = new KeyTimes(past.reachedMillis());
+        this.seenInBackfill = new KeyTimes(past.backfillMillis());
+        this.leads = past.leads();
+        this.reachedMillis = past.reachedMillis();
+        this.earlyMillis = past.earlyMillis();
+        this.inheritedSentAfterMillis = past.sentAfterMillis();
+    }
+
+    /** For a checkpoint at the input's present position. It is empty while there is nothing to record. */
+    public Optional<BroadcastPast> past() {
+        if (!isReady()) {
+            return Optional.empty();
+        }
+        long sentAfterMillis = sentAfterMillis();
+        long passedMillis = Math.max(reachedMillis, sentAfterMillis);
+        leads = leads.stream()
+                .filter(lead -> lead.reachedMillis() > passedMillis)
+                .toList();
+        return Optional.of(new BroadcastPast(
+                tables.sinceMillis(),
+                reachedMillis,
+                leads,
+                seenInBackfill.highestMillis(),
+                sentAfterMillis,
+                earlyMillis,
+                tables.advanceTo(passedMillis)));
+    }
+
+    /** What a dry call of a record sees. Null if it must stop at a table. */
+    public @Nullable BroadcastRows forDryCall(Records records, int index) {
+        if (!BroadcastCopies.showsDryCalls(stage)) {
+            return null;
+        }
+        return new BroadcastRows() {
+            @Override
+            public <K, V> BroadcastTable.Rows<K, V> of(
+                    BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
+                return rows(table, timeOf(sourceOf(records, index)), onRefusal);
+            }
+        };
+    }
+
+    <K, V> BroadcastTable.Rows<K, V> rows(
+            BroadcastTable<K, V> table, LookupTime time, Consumer<RuntimeException> onRefusal) {
+        TableCopy<K, V> copy = copies.of(table, stage, onRefusal);
+        DecodedRows<K, V> rows = copy.rows(onRefusal);
+        return time.isLatest() || !isReady() || time.untilMillis() <= tables.sinceMillis()
+                ? rows.latest(onRefusal)
+                : rows.asOf(time, tables.of(copy), stage.name(), onRefusal);
+    }
+
+    SourceTime sourceOf(Records records, int index) {
+        if (stage.isInternal()) {
+            // Only events of the latest tables are combined, so a partial aggregate counts as sent when it was
+            // published.
+            return Envelope.holdsPartial(records, index)
+                    ? sourceAt(records.timestamps()[index])
+                    : fromEnvelope(Envelope.sourceOf(records, index));
+        }
+        long stamp = records.timestamps()[index];
+        SourceTime source = new SourceTime(stamp, sentAfterMillis(), clock.lowestMillis(), Stamper.of(records));
+        long arrivedBy = stamp + earlyMillis + SourceTime.SENDING_MILLIS;
+        if (earlyMillis == 0
+                || source.isPrompt()
+                || stamp <= tables.sinceMillis()
+                || arrivedBy < source.sentAfterMillis()) {
+            return source;
+        }
+        // A backlog does not show that a timestamp is early, so it counts as early as those before the backlog.
+        return new SourceTime(
+                stamp,
+                Math.max(source.sentAfterMillis(), stamp + SourceTime.SENDING_MILLIS + 1),
+                Math.min(source.readMillis(), arrivedBy),
+                source.stamper());
+    }
+
+    SourceTime fromEnvelope(SourceTime source) {
+        return joins.involves(stageNumber) ? joins.inTimesOfDay(source) : source;
+    }
+
+    /** When a timer would have fired had the range kept up, or {@link #NOW}. */
+    long dueMillisOf(Timer timer) {
+        if (timer.domain() == Timer.Domain.PROCESSING_TIME) {
+            return Math.max(timer.atMillis(), reachedMillis);
+        }
+        return dueTimes.of(timer.atMillis()).orElseGet(this::nextEventMillis);
+    }
+
+    SourceTime sourceAt(long dueMillis) {
+        long readMillis = Math.min(dueMillis, clock.lowestMillis());
+        return new SourceTime(Math.min(dueMillis, clock.nowMillis()), readMillis, readMillis, Stamper.OTHER);
+    }
+
+    LookupTime timeOf(SourceTime source) {
+        JoinOrder order = joins.orderOf(stageNumber).orElse(null);
+        if (!isReady()
+                || (order == JoinOrder.ARRIVAL && !stage.broadcastTables().isEmpty())) {
+            return LookupTime.TIMELESS;
+        }
+        return LookupTime.of(
+                source, tables.sinceMillis(), order == JoinOrder.STAMPS, isRecent(source), clock.highestMillis());
+    }
+
+    /** The same for one key, which must not go back to an older table. */
+    LookupTime forKey(LookupTime time, int hash) {
+        if (time.isLatest()) {
+            return time;
+        }
+        long seenMillis = seen.of(hash);
+        for (BroadcastPast.Lead lead : leads) {
+            seenMillis = lead.slice().contains(hash) ? Math.max(seenMillis, lead.reachedMillis()) : seenMillis;
+        }
+        return time.notBefore(seenInBackfill.of(hash)).after(seenMillis);
+    }
+
+    /** Says that a call has taken effect which looked at the tables as of a time. */
+    void onSeen(int hash, LookupTime time) {
+        long millis = Math.min(time.millis(), tables.latestChangeMillis());
+        if (time.kind() == LookupTime.Kind.TIMELESS) {
+            seenInBackfill.raise(hash, millis);
+        } else {
+            seen.raise(hash, millis);
+            reachedMillis = Math.max(reachedMillis, millis);
+        }
+    }
+
+    /** Says that an event has taken effect. */
+    void onEvent(SourceTime source, LookupTime time, long eventMillis) {
+        long millis = Math.min(time.millis(), Math.max(source.readMillis(), clock.nowMillis()));
+        reachedMillis = Math.max(reachedMillis, millis);
+        if (stage.onTimer() != null) {
+            long watermark = source.stamper() == Stamper.OTHER ? eventMillis : copies.watermarkAfter(eventMillis);
+            if (time.isLatest()) {
+                dueTimes.onEventOfNow(watermark);
+            } else {
+                dueTimes.onEventBehind(watermark, time.untilMillis());
+            }
+        }
+        boolean showsItsDelay = !stage.isInternal()
+                && source.stamper() == Stamper.SENDER
+                && source.stampMillis() > tables.sinceMillis()
+                && source.isPrompt()
+                && isRecent(source);
+        if (showsItsDelay) {
+            earlyMillis =
+                    source.isStampedEarly() ? Math.max(earlyMillis, source.readMillis() - source.stampMillis()) : 0;
+        }
+    }
+
+    /** Another range's event has made a timer due. That was sent before this range's next one. */
+    private long nextEventMillis() {
+        return input.isEmpty()
+                ? NOW
+                : Math.max(
+                        dueTimes.highestMillis(),
+                        timeOf(sourceOf(input.headBatch().records(), input.headIndex()))
+                                .untilMillis());
+    }
+
+    private boolean isRecent(SourceTime source) {
+        long nowMillis = clock.lowestMillis();
+        return source.readMillis() >= nowMillis - SourceTime.PROMPT_MILLIS
+                && source.readMillis() <= nowMillis + SourceTime.PROMPT_MILLIS;
+    }
+
+    private long sentAfterMillis() {
+        return joins.unreadSinceMillis(progress).orElse(inheritedSentAfterMillis);
+    }
+
+    private boolean isReady() {
+        return joins.timesLookups() && tables.refresh();
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Table;
+import dev.tidewater.engine.time.TimeOfDay;
+import java.util.List;
+import java.util.Optional;
+
+/** Since when one range has read its stage's broadcast tables, and the versions of them that it has come to. */
+final class RecordedTables {
+    private final List<TableCopy<?, ?>> copies;
+    private final TimeOfDay clock;
+    private boolean hasBegun;
+    private long sinceMillis;
+
+    /** In the order of the copies. */
+    private List<Table> tables;
+
+    RecordedTables(List<TableCopy<?, ?>> copies, TimeOfDay clock, Optional<BroadcastPast> inherited) {
+        List<Table> known = inherited.map(BroadcastPast::tables).orElse(List.of());
+        this.copies = copies;
+        this.clock = clock;
+        this.sinceMillis = inherited.map(BroadcastPast::sinceMillis).orElse(0L);
+        this.tables = copies.stream()
+                .flatMap(copy -> known.stream().filter(copy::hasTopicOf).limit(1))
+                .toList();
+        this.hasBegun = inherited.isPresent() && tables.size() == copies.size();
+    }
+
+    /**
+     * Returns whether all the tables can be looked at. If one is new to the range, or has been filled again or mended, the events so far
+     * have waited for it, and become a backfill.
+     */
+    boolean refresh() {
+        for (int i = 0; i < copies.size(); i++) {
+            if (!copies.get(i).isShown()) {
+                return false;
+            }
+            hasBegun = hasBegun && copies.get(i).continues(tables.get(i), sinceMillis);
+        }
+        if (!hasBegun) {
+            hasBegun = true;
+            sinceMillis = clock.nowMillis();
+            tables = copies.stream().map(copy -> copy.recordAt(sinceMillis)).toList();
+        }
+        return true;
+    }
+
+    long sinceMillis() {
+        return sinceMillis;
+    }
+
+    Table of(TableCopy<?, ?> copy) {
+        return tables.get(copies.indexOf(copy));
+    }
+
+    List<Table> advanceTo(long millis) {
+        tables = copies.stream().map(copy -> copy.advance(of(copy), millis)).toList();
+        return tables;
+    }
+
+    /** Every change so far had been made by this time. */
+    long latestChangeMillis() {
+        long latest = 0;
+        for (TableCopy<?, ?> copy : copies) {
+            latest = Math.max(latest, copy.latestChangeMillis());
+        }
+        return latest;
+    }
+}

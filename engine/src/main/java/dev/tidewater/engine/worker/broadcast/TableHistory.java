@@ -1,0 +1,137 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Prefix;
+import dev.tidewater.engine.worker.broadcast.ChangeTime.Reading;
+import dev.tidewater.engine.worker.broadcast.PartitionChanges.Cut;
+import dev.tidewater.engine.worker.broadcast.Row.Identity;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The recent <em>versions</em> of a {@link RowIndex}. A version is a prefix of each of the topic's partitions. */
+final class TableHistory<K, V> {
+    static final long MAX_BYTES = 32 << 20;
+
+    private static final Prefix NOTHING = new Prefix(0, 0);
+
+    private final RowIndex<K, V> index;
+    private final List<PartitionChanges<K, V>> partitions = new ArrayList<>();
+    private boolean hasTakenPasses;
+
+    TableHistory(RowIndex<K, V> index) {
+        this.index = index;
+    }
+
+    RowIndex<K, V> index() {
+        return index;
+    }
+
+    void growTo(int count) {
+        while (partitions.size() < count) {
+            partitions.add(new PartitionChanges<>());
+        }
+    }
+
+    /** Comes before the index takes the record. */
+    void add(Row<K, V> row, long readMillis) {
+        partitions.get(row.partition).add(row, index.findIn(row.partition, row.identity()), readMillis);
+        while (partitions.stream().mapToLong(PartitionChanges::bytes).sum() > MAX_BYTES) {
+            Collections.max(partitions, Comparator.comparingLong(PartitionChanges::bytes))
+                    .dropOldest();
+        }
+    }
+
+    void onGap(int partition, long untilOffset) {
+        partitions.get(partition).onGap(untilOffset);
+    }
+
+    void onAnotherPass() {
+        hasTakenPasses = true;
+    }
+
+    /** Says that the index is whole at these offsets, which are at or beyond the ends that were asked for at a time. */
+    void onConfirmed(long[] offsets, long askedMillis) {
+        IntStream.range(0, offsets.length).forEach(i -> {
+            if (hasTakenPasses) {
+                partitions.get(i).beginAgain(index.rowCountIn(i));
+            }
+            partitions.get(i).onConfirmed(offsets[i], askedMillis);
+        });
+        hasTakenPasses = false;
+    }
+
+    /** Every change so far had been made by this time. */
+    long latestMillis() {
+        long latest = 0;
+        for (PartitionChanges<K, V> partition : partitions) {
+            latest = Math.max(latest, partition.latestMillis());
+        }
+        return latest;
+    }
+
+    List<Cut> latest() {
+        return partitions.stream().map(PartitionChanges::latest).toList();
+    }
+
+    List<Cut> versionAt(long millis, Reading reading, BroadcastPast.Table recorded) {
+        List<Cut> cuts = new ArrayList<>(partitions.size());
+        for (int i = 0; i < partitions.size(); i++) {
+            Prefix prefix = i < recorded.prefixes().size() ? recorded.prefixes().get(i) : NOTHING;
+            cuts.add(partitions.get(i).cutAt(millis, reading, prefix, millis >= recorded.atMillis()));
+        }
+        return cuts;
+    }
+
+    boolean mayHaveChangedBetween(long millis, long laterMillis) {
+        return partitions.stream().anyMatch(partition -> {
+            Cut first = partition.cutAt(millis, Reading.LATEST, NOTHING, false);
+            return first.offset()
+                            != partition
+                                    .cutAt(laterMillis, Reading.EARLIEST, NOTHING, false)
+                                    .offset()
+                    || (first.offset() == 0 && !first.isWhole());
+        });
+    }
+
+    /** Empty unless the version is whole. */
+    Optional<List<Prefix>> prefixesOf(List<Cut> version) {
+        return Optional.of(version)
+                .filter(cuts -> cuts.stream().allMatch(Cut::isWhole))
+                .map(cuts -> IntStream.range(0, cuts.size())
+                        .mapToObj(i -> partitions.get(i).prefixAt(cuts.get(i)))
+                        .toList());
+    }
+
+    /** See {@link PartitionChanges#find}. It may be a tombstone. */
+    Optional<Row<K, V>> find(Identity key, List<Cut> version, long millis, Runnable onLost) {
+        Optional<Row<K, V>> winner = Optional.empty();
+        for (int i = 0; i < version.size(); i++) {
+            PartitionChanges<K, V> partition = partitions.get(i);
+            Optional<Row<K, V>> row = index.findIn(i, key);
+            if (partition.hasChangedSince(version.get(i))) {
+                row = partition.find(key, row, version.get(i), millis, onLost);
+            }
+            if (winner.isEmpty()
+                    || (row.isPresent() && KeyRecords.BETWEEN_PARTITIONS.compare(row.get(), winner.get()) > 0)) {
+                winner = row;
+            }
+        }
+        return winner;
+    }
+
+    Stream<Row<K, V>> rows(List<Cut> version, long millis, Runnable onLost) {
+        if (IntStream.range(0, version.size()).anyMatch(i -> partitions.get(i).mayLackKeysAt(version.get(i), millis))) {
+            onLost.run();
+        }
+        return Stream.concat(
+                        index.rows().map(Row::identity), partitions.stream().flatMap(PartitionChanges::keys))
+                .distinct()
+                .flatMap(key -> find(key, version, millis, onLost).stream())
+                .filter(row -> !row.isTombstone());
+    }
+}

@@ -1,0 +1,47 @@
+# A broadcast lookup goes by timestamps only when it is behind
+
+A backlog saw the latest rows ([KN4](../bugs/bug-KN4-broadcast-has-only-latest-rows.md)). The fix had to keep two promises: an event sees every change that was acknowledged before it was sent, and a key never goes back.
+Only the winners below were built.
+
+## Which time
+| option | verdict |
+| --- | --- |
+| Always the event's timestamp. | A slow clock, or a sender's own timestamps, would miss changes with no fault. |
+| `RowChoice`'s rule as it is. | It lets a clock that is 0.1 s slow miss a change, and stops a calm job whose senders linger. Both were right before. |
+| The latest table for a prompt event, and the timestamp otherwise. | Won. It shares `SourceTime`, `ConfirmedEnds` and `order-join` with `join`. |
+
+## Where old versions are
+| option | verdict |
+| --- | --- |
+| In the job's state. | Each range would store up to 32 MiB, or all would depend on one that does. |
+| In memory for as long as some range needs them. | One blocked range would fill the heap. |
+| The last 32 MiB of changes in memory, rebuilt from the topic. | Won. It must notice when compaction has taken a version. |
+
+Nearly every compacted topic has gaps, so a gap alone cannot be a reason to ask. The cleaner removes a key's older records first, so a record that survives is the true predecessor of the next.
+For a key with none, the range's commits hold an offset of the table and the number of rows there. A new worker that counts as many, and finds no gap beyond, has every later version.
+
+## A key that cannot have both
+Behind a `keyBy`, partitions catch up at different speeds, so one key's events come out of order. The row of an event's time is then older than one that the key has seen.
+Merging the partitions in order of time would need progress marks and held events, as `join` has. Instead the later table counts within 15 s, which covers a failover, and beyond that the job asks.
+A range knows the times of its last 4,096 keys. For the others, and after a move, it takes the latest that any may have seen, and so can ask without need.
+
+## Timers
+`join` counts a timer as sent when it fires, which would leave every window in a backlog with the latest rows. A timer's own time would change the results of calm jobs.
+So a range notes when the events were sent that moved its event time in a backlog. That is exact if the event that made the timer due passed through the same range, and its input's lateness is the job's highest.
+Otherwise the timer can see a table that is later, up to the latest. If another partition held the watermark back, it can see an earlier one than in calm, but none older than its own events would.
+
+## Wrong guesses
+**"A record between stages can always carry its source's time."** A partial aggregate has no place for one, and all windows of a backlog got the last price. Events that are behind are no longer combined on the way to a lookup.
+
+**"Any event should see the table of its time."** A function that throws for a missing row would then block for ever, though sending the row had always mended it.
+
+## Cost
+These are calculated, not measured. Jobs with no broadcast table pay nothing.
+- Up to 32 MiB more heap for each table on each worker.
+- About 100 bytes in each commit of a range with or before a lookup, and 24 bytes in each record on the way to one.
+- Each range that reads an input confirms its end four times a second, and each worker its tables every 5 s. At 320 workers and 960 ranges that is 3,700 questions a second.
+- An idle range commits every 5 s while its table changes, so up to 192 commits a second at that size.
+- A new topic keeps an hour of changes, which each starting worker reads. At 100 changes of 100 bytes a second that is 36 MB. Kafka's open segment, which is never compacted, may already hold 1 GB.
+
+## Not modelled
+No Spin model covers this. The simulator has scripted cases, and six seeds of pauses, kills and moves.

@@ -1,0 +1,304 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An event's result is the price of its key, or 0. That of the key "sum" is the sum of all prices. */
+class BroadcastBacklogTest extends StagedPrices {
+    private static final long DAY_MILLIS = 86_400_000;
+
+    BroadcastBacklogTest() {
+        super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+                .readingBroadcast(PRICES)
+                .writing(COUNTS)
+                .deadLetters(REJECTS)
+                .onTimer((key, _, context) ->
+                        context.emit(COUNTS, key, priceOf(context.rows(PRICES).get(key))))
+                .process((key, value, context) -> {
+                    if (value.equals("later")) {
+                        context.timers()
+                                .set(Timer.inProcessingTime(context.timers().nowMillis() + 10_000));
+                        return;
+                    }
+                    BroadcastTable.Rows<String, String> rows = context.rows(PRICES);
+                    context.emit(
+                            COUNTS,
+                            key,
+                            switch (key) {
+                                case "sum" ->
+                                    rows.entries().stream()
+                                            .mapToLong(row -> Long.parseLong(row.getValue()))
+                                            .sum();
+                                case "needed" -> Long.parseLong(rows.get(key).orElseThrow());
+                                case "checked" ->
+                                    Long.parseLong(rows.get(key).orElseThrow(() -> new BadRecordException("no price")));
+                                default -> priceOf(rows.get(key));
+                            });
+                }));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void eachEventSeesTheRowsOfItsTime(Outage outage) {
+        during(outage, () -> {
+            List.of("key", "new", "sum").forEach(this::use);
+            price("key", "2");
+            price("new", "10");
+            List.of("key", "new", "sum").forEach(this::use);
+            price("key", null);
+            List.of("key", "sum").forEach(this::use);
+            price("key", "3");
+        });
+
+        assertHealthyWith(1L, 0L, 1L, 2L, 10L, 12L, 0L, 10L);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aBackfillSeesATableThatWasFilledAfterItsTimestamps(Outage outage) {
+        during(outage, () -> {
+            price("new", "5");
+            write(INPUT, "new", "0", DAY_MILLIS);
+        });
+
+        assertHealthyWith(5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {20, 300, 700, 5_000, 100_000})
+    void inCalmAnEventWithAnOldStampSeesTheChangeJustBeforeItAndNobodyIsAsked(long ageMillis) {
+        pass(120);
+        for (int price = 2; price <= 30; price++) {
+            produce(ROWS, price, 0);
+            world.timeline().runFor(10 * MILLIS);
+            produce(INPUT, 0, ageMillis);
+            world.timeline().runFor(1_037 * MILLIS);
+        }
+
+        assertRight(30);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aClockThatWasSlowInCalmCountsAsSlowInTheBacklog(Outage outage) {
+        pass(10);
+        write(INPUT, "key", "0", 3_000);
+        during(outage, () -> {
+            price("key", "2");
+            write(INPUT, "key", "0", 3_000);
+            price("key", "3");
+        });
+
+        assertHealthyWith(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAUSE, STAMPS, 1", "FAILOVER, ARRIVAL, 2", "RESTORE, ARRIVAL, 2"})
+    void itAsksAboutAnEventInABacklogThatIsStampedBeforeItCanHaveBeenSent(Outage outage, JoinOrder answer, long row) {
+        pass(600);
+        price("other", "1");
+        pass(10);
+        long beforeMillis = world.timeline().wallMillis() - 100_000;
+        during(outage, () -> {
+            price("key", "2");
+            write(INPUT, "key", "0", world.timeline().wallMillis() - beforeMillis);
+        });
+        answerAsAdvised(answer);
+
+        assertHealthyWith(row);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE, 30000", "PAUSE, 30000", "FAILOVER, 30000", "RESTART, 86400000", "RESTORE, 86400000"})
+    void aChangeThatIsStampedAheadCountsFromWhenItWasRead(Outage outage, long aheadMillis) {
+        write(ROWS, "key", "2", -aheadMillis);
+        pass(6);
+        during(outage, () -> use("key"));
+
+        assertHealthyWith(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FAILOVER, -86400000", "PAUSE, -86400000", "PAUSE, 86400000", "FAILOVER, 86400000"})
+    void itAsksAboutAChangeWithAWrongStampThatCameInTheOutage(Outage outage, long ageMillis) {
+        during(outage, () -> {
+            write(ROWS, "key", "2", ageMillis);
+            use("key");
+        });
+        answerAsAdvised(JoinOrder.ARRIVAL);
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void aWorkerThatHasReadARowNeedsNoneFromKafka() {
+        during(Outage.PAUSE, this::useAndChangeAndCompact);
+
+        assertHealthyWith(1L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"RESTART", "RESTORE"})
+    void aNewWorkerAsksIfKafkaHasCompactedTheRowAndTheAdviceCostsOnlyThatBacklog(Outage outage) {
+        during(outage, this::useAndChangeAndCompact);
+        restart(cluster.workers());
+        pass(30);
+        assertThat(laterResults()).isEmpty();
+        assertThat(problems().toString())
+                .contains("Kafka has compacted it", new Remedy.OrderJoin(INPUT, JoinOrder.STAMPS).command());
+        answerAsAdvised(JoinOrder.ARRIVAL);
+        order(new Remedy.OrderJoin(INPUT, JoinOrder.STAMPS));
+        during(Outage.RESTART, () -> {
+            use("key");
+            price("key", "3");
+        });
+
+        assertHealthyWith(2L, 2L);
+    }
+
+    @Test
+    void aPausedWorkerAsksIfKafkaHasCompactedAChangeThatItHadNotRead() {
+        during(Outage.PAUSE, () -> {
+            price("other", "1");
+            price("key", "5");
+            useAndChangeAndCompact();
+        });
+        answerAsAdvised(JoinOrder.ARRIVAL);
+
+        assertHealthyWith(2L);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whatWasCompactedBeforeTheBacklogIsNoQuestion(Outage outage) {
+        price("key", "2");
+        pass(10);
+        only(ROWS).compactByKey();
+        during(outage, () -> {
+            List.of("key", "new", "sum").forEach(this::use);
+            price("new", "10");
+            price("key", "3");
+        });
+
+        assertHealthyWith(2L, 0L, 2L);
+    }
+
+    @Test
+    void aRangeThatIsIdleThroughMoreChangesThanAreKeptGoesOn() {
+        changeMebibytes(80);
+        during(Outage.FAILOVER, () -> {
+            use("key");
+            price("key", "2");
+        });
+
+        assertHealthyWith(1L);
+    }
+
+    @Test
+    void aRangeThatIsBlockedThroughThemAsksOnlyAboutARowThatItHasLost() {
+        price("steady", "7");
+        List.of("needed", "steady", "key").forEach(this::use);
+        price("key", "2");
+        changeMebibytes(40);
+        price("needed", "9");
+        pass(20);
+        assertThat(laterResults()).containsExactly(9L, 7L);
+        assertThat(problems().toString()).contains("32 MiB of changes");
+
+        order(new Remedy.OrderJoin(INPUT, JoinOrder.ARRIVAL));
+
+        assertHealthyWith(9L, 7L, 2L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "PAUSE", "FAILOVER"})
+    void aMissingRowThatBlocksIsMendedBySendingItAndOneThatRejectsIsNot(Outage outage) {
+        during(outage, () -> {
+            List.of("checked", "needed", "needed", "key").forEach(this::use);
+            pass(30);
+            List.of("key", "checked", "needed").forEach(item -> price(item, "9"));
+        });
+
+        assertHealthyWith(9L, 9L, 1L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "PAUSE", "FAILOVER"})
+    void aTimerThatIsOverdueSeesTheRowsOfItsTime(Outage outage) {
+        write(INPUT, "key", "later", 0);
+        during(outage, () -> {
+            price("key", "2");
+            pass(10);
+            price("key", "3");
+        });
+
+        assertHealthyWith(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void aWorkersOwnWrongClockChangesNoRow(long skewMillis) {
+        cluster.workers().getFirst().loop().setWallSkewMillis(skewMillis);
+        price("key", "2");
+        use("key");
+        during(Outage.PAUSE, () -> {
+            use("key");
+            price("key", "3");
+            use("key");
+        });
+
+        assertThat(laterResults()).containsExactly(2L, 2L, 3L);
+    }
+
+    @Test
+    void atLevelOneABacklogSeesTheLatestRowsUntilTheLevelRises() {
+        StagedPrices old = new BroadcastBacklogTest();
+        old.cluster.pinFeatureLevel(1);
+        old.start();
+        for (String price : List.of("2", "3")) {
+            old.during(Outage.PAUSE, () -> {
+                old.use("key");
+                old.price("key", price);
+            });
+            old.order(new Remedy.RaiseFeatureLevel(Optional.of(2)));
+        }
+
+        old.assertHealthyWith(2L, 2L);
+    }
+
+    @Test
+    void aNewJobsEventsSeeATableThatWasFilledAfterThem() {
+        StagedPrices job = new BroadcastBacklogTest();
+        job.use("new");
+        job.price("new", "5");
+        job.start();
+
+        assertThat(job.counts()).containsExactly(5L, 1L);
+    }
+
+    private void useAndChangeAndCompact() {
+        use("key");
+        price("key", "2");
+        only(ROWS).compactByKey();
+    }
+
+    private void changeMebibytes(int count) {
+        IntStream.range(0, count).forEach(_ -> price("large", "0".repeat(1 << 20)));
+    }
+}

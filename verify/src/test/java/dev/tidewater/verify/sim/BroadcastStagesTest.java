@@ -1,0 +1,133 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The lookup comes after a {@code keyBy}, a window of ten seconds, or both. An event's time is its timestamp. */
+class BroadcastStagesTest {
+    enum Shape {
+        KEY_BY,
+        WINDOW,
+        KEY_BY_AND_WINDOW,
+        WINDOW_AND_KEY_BY,
+        JOIN
+    }
+
+    private static final class Staged extends StagedPrices {
+        Staged(Shape shape) {
+            Pipeline pipeline = new Pipeline();
+            Flow<String, String> events = pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+                    .eventTime(
+                            EventTime.<String>ofRecords(Duration.ofSeconds(2)).lateTo("late")));
+            Flow<String, String> before = switch (shape) {
+                case KEY_BY -> passed(rekeyed(events));
+                case WINDOW -> windowed(events.byKey());
+                case KEY_BY_AND_WINDOW -> windowed(rekeyed(events));
+                case WINDOW_AND_KEY_BY -> passed(rekeyed(windowed(events.byKey())));
+                case JOIN ->
+                    events.byKey()
+                            .join(
+                                    "joined",
+                                    pipeline.table(Job.reading("plans", Codecs.STRING, Codecs.STRING)),
+                                    (event, _) -> event);
+            };
+            before.join(PRICES, _ -> "key", (_, row) -> priceOf(row)).to(COUNTS);
+            super(pipeline.job());
+        }
+    }
+
+    private static KeyedFlow<String, String> rekeyed(Flow<String, String> flow) {
+        return flow.keyBy(value -> value, Codecs.STRING, Codecs.STRING);
+    }
+
+    private static Flow<String, String> passed(KeyedFlow<String, String> flow) {
+        return flow.process("passed", (_, value, _, out) -> out.accept(value));
+    }
+
+    private static Flow<String, String> windowed(KeyedFlow<String, String> flow) {
+        return flow.window(Windows.tumbling(Duration.ofSeconds(10)))
+                .aggregate("window", Aggregate.count())
+                .map(_ -> "0");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aBacklogGivesTheResultsOfACalmTwin(Shape shape) {
+        List<Long> calm = resultsOf(shape, StagedPrices.Outage.NONE);
+
+        assertThat(calm.stream().distinct()).hasSizeGreaterThan(8);
+        for (StagedPrices.Outage outage : List.of(StagedPrices.Outage.PAUSE, StagedPrices.Outage.FAILOVER)) {
+            assertThat(resultsOf(shape, outage)).as("after a %s", outage).isEqualTo(calm);
+        }
+    }
+
+    private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage) {
+        Staged job = new Staged(shape);
+        job.start();
+        job.during(
+                outage,
+                () -> IntStream.rangeClosed(2, 60).forEach(price -> {
+                    job.use("key");
+                    job.price("key", "" + price);
+                }));
+        assertThat(job.problems()).isEmpty();
+        return job.counts();
+    }
+
+    @Test
+    void keysFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes() {
+        Staged job = sendThroughTwoPartitions("ann", "bob");
+
+        assertThat(job.problems()).isEmpty();
+        assertThat(job.counts()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
+    }
+
+    @Test
+    void itAsksIfAKeyCannotBothHaveTheRowOfItsTimeAndNotGoBack() {
+        Staged job = sendThroughTwoPartitions("ann", "ann");
+        Remedy.OrderJoin byStamps = new Remedy.OrderJoin("passed", JoinOrder.STAMPS);
+        assertThat(job.counts()).containsExactly(1L, 2L);
+        assertThat(job.problems().toString()).contains(byStamps.command());
+
+        job.order(byStamps);
+
+        assertThat(job.counts()).containsExactly(1L, 2L, 1L, 2L);
+    }
+
+    private static Staged sendThroughTwoPartitions(String... newKeys) {
+        Staged job = new Staged(Shape.KEY_BY);
+        job.cluster.kafka().grow(StagedCounts.INPUT, 2);
+        job.startOneWorker();
+        job.during(
+                StagedPrices.Outage.RESTART,
+                () -> List.of("2", "3").forEach(price -> {
+                    IntStream.range(0, 2)
+                            .forEach(partition -> job.send(
+                                    IntStream.range(0, 99)
+                                            .mapToObj(i -> "k" + i)
+                                            .filter(key -> job.scenario.partitionOf(key, 2) == partition)
+                                            .findFirst()
+                                            .orElseThrow(),
+                                    newKeys[partition]));
+                    job.pass(20);
+                    job.price("key", price);
+                }));
+        return job;
+    }
+}
