@@ -33,7 +33,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `GraphDiff.staleRows` ignores a table's intermediate stage that is replaced.
 - An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.
 - Deleting a savepoint deletes its note of `copy-unread`, which an import of it may still need.
-- A broadcast table's index that forgets deleted keys also drops their `broadcast-row-lingers` warnings.
 - A dry call takes a pending schema for acceptance.
 - `Admissions.freeJournal` picks the lowest free partition even if that is offline.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.

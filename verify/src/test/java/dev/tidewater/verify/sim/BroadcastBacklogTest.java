@@ -266,6 +266,24 @@ class BroadcastBacklogTest extends StagedPrices {
         assertThat(laterResults()).containsExactly(2L, 2L, 3L);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aTopicThatWasCreatedAgainServesTheEventsThatWaitedForItAndHasVersionsFromThenOn(Outage outage) {
+        cluster.ensureWorkers(outage == Outage.FAILOVER ? 2 : 1);
+        pass(2);
+        cluster.kafka().recreate(ROWS, 1);
+        use("key");
+        price("key", "2");
+        pass(30);
+        Runnable end = begin(outage);
+        use("key");
+        price("key", "3");
+        end.run();
+        pass(40);
+
+        assertHealthyWith(2L, 2L);
+    }
+
     @Test
     void atLevelOneABacklogSeesTheLatestRowsUntilTheLevelRises() {
         StagedPrices old = new BroadcastBacklogTest();

@@ -8,7 +8,6 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.util.HashMap;
 import java.util.List;
@@ -140,7 +139,42 @@ class BroadcastKeysTest extends StagedCounts {
 
         List<Long> results = askAfterCompactionAndARestart();
 
-        KnownBug.expectFailure("BT1", "[4L, 4L]", () -> assertThat(results).containsExactly(4L, 0L));
+        assertThat(results).containsExactly(4L, 0L);
+        assertThat(askAfterCompactionAndARestart()).containsExactly(4L, 0L, 0L);
+        assertThat(problems().toString()).contains("Send a tombstone to partition 0, key bytes 3170726f6d6f");
+        write(0, "1promo", "1third");
+        assertThat(askAfterCompactionAndARestart()).containsExactly(4L, 0L, 0L, 5L);
+        assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void soItDoesForAWorkerThatReadsTheTableAgainAfterALongPause() {
+        write(0, "2promo", null);
+        write(0, "1other", "1any");
+        pass(10);
+        Runnable resume = cluster.workers().getFirst().loop().pause();
+        only(TABLE).clean(world.timeline().wallMillis());
+        pass(700);
+        resume.run();
+
+        assertThat(ask()).containsExactly(4L, 0L);
+    }
+
+    @Test
+    void withMoreSuchRowsThanAreRecordedANewWorkerWaitsOnceTheirTombstonesAreGone() {
+        IntStream.range(0, 70).forEach(key -> write(0, "1k" + key, "1any"));
+        IntStream.range(0, 70).forEach(key -> write(0, "2k" + key, null));
+        pass(10);
+        restart(cluster.workers());
+        assertThat(ask()).containsExactly(4L, 4L);
+        assertThat(askAfterCompactionAndARestart()).containsExactly(4L, 4L);
+        assertThat(problems().toString()).contains("Delete the topic, create it again");
+
+        cluster.kafka().recreate(TABLE, 1);
+        write(0, "1promo", "1half");
+        write(0, "1other", "1any");
+
+        assertThat(ask()).containsExactly(4L, 4L, 4L, 4L);
     }
 
     @ParameterizedTest
@@ -161,6 +195,8 @@ class BroadcastKeysTest extends StagedCounts {
         List<String> moved = keysOfTheSecondPartition();
         write(0, "1promo", null);
         write(0, moved.getFirst(), "1gold");
+        // A worker that saw the deletion would record it.
+        cluster.workers().forEach(worker -> worker.kill());
         cluster.kafka().grow(TABLE, 2);
         write(1, moved.getFirst(), null);
         moved.stream().skip(1).forEach(key -> write(1, key, "1any"));
@@ -268,7 +304,28 @@ class BroadcastKeysTest extends StagedCounts {
 
         List<Long> results = ask();
 
-        KnownBug.expectFailure("BT2", "[4L, 0L]", () -> assertThat(results).containsExactly(4L));
+        assertThat(results).containsExactly(4L);
+        write(0, "1promo", "1third");
+        assertThat(ask()).containsExactly(4L, 5L, 5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPauseInTheFillingIsNotItsEndButATombstoneIs(boolean restarts) {
+        List.of("1other", "1gone").forEach(key -> write(0, key, "1any"));
+        pass(10);
+        cluster.kafka().recreate(TABLE, 1);
+        write(0, "1other", "1any");
+        restart(restarts ? cluster.machines() : List.of());
+        assertThat(ask()).containsExactly(4L);
+        write(0, "1promo", "1third");
+        assertThat(ask()).containsExactly(4L);
+        assertThat(problems().toString()).contains("send it a tombstone for a key that it lacks");
+
+        write(0, "1gone", null);
+
+        assertThat(ask()).containsExactly(4L, 5L, 5L, 5L);
+        assertThat(askAfterCompactionAndARestart()).hasSize(5);
     }
 
     private List<Long> askAfterCompactionAndARestart() {

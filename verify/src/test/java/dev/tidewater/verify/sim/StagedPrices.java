@@ -38,7 +38,7 @@ abstract class StagedPrices extends StagedJoin {
         pass(40);
     }
 
-    private Runnable begin(Outage outage) {
+    Runnable begin(Outage outage) {
         Machine worker = cluster.workers().getFirst();
         return switch (outage) {
             case NONE -> () -> {};

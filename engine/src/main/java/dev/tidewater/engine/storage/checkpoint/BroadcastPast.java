@@ -28,12 +28,25 @@ public record BroadcastPast(
         @Field(7) List<Table> tables) {
     public record Lead(@Field(1) Slice slice, @Field(2) long reachedMillis) {}
 
-    /** A table as it was at one time, by partition. */
+    /** @param prefixes the table as it was at that time, by partition */
     public record Table(
             @Field(1) String topic,
             @Field(2) TopicId topicId,
             @Field(3) long atMillis,
-            @Field(4) List<Prefix> prefixes) {}
+            @Field(4) List<Prefix> prefixes,
+            @Field(5) Latest latest) {}
+
+    /**
+     * What the range's worker knew of the latest table.
+     *
+     * @param lingering some of the deleted rows that Kafka will keep for longer than their tombstones
+     */
+    public record Latest(
+            @Field(1) int rows,
+            @Field(2) List<Place> lingering,
+            @Field(3) int lingeringCount) {}
+
+    public record Place(@Field(1) int partition, @Field(2) long offset) {}
 
     /** @param rows how many keys had a row before the offset. A reader that finds fewer knows that compaction has taken some */
     public record Prefix(@Field(1) long offset, @Field(2) int rows) {}

@@ -46,10 +46,14 @@ record KeyRecords<K, V>(List<Row<K, V>> records, Row<K, V> latest, boolean hasHa
                         || (!hasHadRow && latest.unknownKeySchema().isPresent()));
     }
 
-    /** A deleted row that compaction will keep for longer than its tombstone. */
+    /** A deleted row that compaction will keep for longer than its tombstone. Of several, it is the one that would then count. */
     Optional<Row<K, V>> lingeringRow() {
         return latest.isTombstone()
-                ? records.stream().filter(row -> !row.isTombstone()).findFirst()
+                ? records.stream()
+                        .filter(row -> !row.isTombstone())
+                        .map(KeyRecords::of)
+                        .reduce((some, next) -> some.with(next.latest))
+                        .map(KeyRecords::latest)
                 : Optional.empty();
     }
 

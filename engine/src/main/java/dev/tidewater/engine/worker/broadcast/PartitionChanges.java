@@ -69,6 +69,7 @@ final class PartitionChanges<K, V> {
 
     private long confirmedMillis;
     private long gapEnd;
+    private boolean endsWithTombstone;
 
     PartitionChanges() {
         Stream.of(Reading.values()).forEach(reading -> byTime.put(reading, new ArrayList<>()));
@@ -102,6 +103,7 @@ final class PartitionChanges<K, V> {
             steps.add(change);
         });
         rows += countOf(row) - countOf(replaced);
+        endsWithTombstone = row.isTombstone() || (endsWithTombstone && countOf(replaced) > 0);
         bytes += change.bytes();
         end = row.offset + 1;
         unsureEnd = isUnsure ? end : unsureEnd;
@@ -109,6 +111,11 @@ final class PartitionChanges<K, V> {
 
     long bytes() {
         return bytes;
+    }
+
+    /** Changes of rows that were there already do not count. */
+    boolean endsWithTombstone() {
+        return endsWithTombstone;
     }
 
     long latestMillis() {

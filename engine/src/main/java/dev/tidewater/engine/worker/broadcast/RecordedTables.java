@@ -10,6 +10,7 @@ import java.util.Optional;
 final class RecordedTables {
     private final List<TableCopy<?, ?>> copies;
     private final TimeOfDay clock;
+    private boolean areChecked;
     private boolean hasBegun;
     private long sinceMillis;
 
@@ -25,6 +26,7 @@ final class RecordedTables {
                 .flatMap(copy -> known.stream().filter(copy::hasTopicOf).limit(1))
                 .toList();
         this.hasBegun = inherited.isPresent() && tables.size() == copies.size();
+        copies.forEach(copy -> known.stream().filter(copy::hasTopicOf).forEach(copy::recall));
     }
 
     /**
@@ -32,11 +34,18 @@ final class RecordedTables {
      * have waited for it, and become a backfill.
      */
     boolean refresh() {
+        // Until then, a new record would take the place of the one that shows what is wrong with a copy.
+        areChecked =
+                areChecked || copies.stream().allMatch(copy -> tables.stream().allMatch(copy::hasChecked));
+        if (!areChecked) {
+            return false;
+        }
         for (int i = 0; i < copies.size(); i++) {
             if (!copies.get(i).isShown()) {
                 return false;
             }
-            hasBegun = hasBegun && copies.get(i).continues(tables.get(i), sinceMillis);
+            hasBegun = hasBegun && copies.get(i).continues(tables.get(i));
+            sinceMillis = Math.max(sinceMillis, copies.get(i).mendedMillis());
         }
         if (!hasBegun) {
             hasBegun = true;

@@ -7,6 +7,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -83,6 +84,31 @@ final class Row<K, V> {
         this.valueBytes = length < 0 ? null : copy(records, records.valueStarts()[index], length);
         this.isOversized = records.isOversized(index);
         this.identity = identify();
+    }
+
+    private Row(Row<K, V> original, byte[] keyBytes, byte @Nullable [] valueBytes) {
+        this.table = original.table;
+        this.partition = original.partition;
+        this.offset = original.offset;
+        this.timestampMillis = original.timestampMillis;
+        this.keyBytes = keyBytes;
+        this.valueBytes = valueBytes;
+        this.isOversized = false;
+        this.identity = original.identity;
+    }
+
+    /** It serves only to name this record. */
+    Row<K, V> withoutValue() {
+        return new Row<>(this, keyBytes, new byte[0]);
+    }
+
+    /** Stands for a tombstone with other bytes that Kafka has removed. */
+    Row<K, V> lostTombstone() {
+        return new Row<>(this, Arrays.copyOf(keyBytes, keyBytes.length + 1), null);
+    }
+
+    BroadcastPast.Place place() {
+        return new BroadcastPast.Place(partition, offset);
     }
 
     /** Without those whose keys cannot be read. */

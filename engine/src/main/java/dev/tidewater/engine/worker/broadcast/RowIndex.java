@@ -34,7 +34,7 @@ final class RowIndex<K, V> {
     private final Map<Identity, KeyRecords<K, V>> byKey = new LinkedHashMap<>();
     private final Map<Identity, Row<K, V>> obstacles = new LinkedHashMap<>();
     private final Map<Identity, Row<K, V>> unknownSchemas = new LinkedHashMap<>();
-    private final Map<Identity, Row<K, V>> lingering = new LinkedHashMap<>();
+    private final LingeringRows<K, V> lingering = new LingeringRows<>();
 
     /** By hash, the latest timestamp of a deletion that it has forgotten. It is empty until there is one. */
     private long[] forgottenMillis = new long[0];
@@ -62,6 +62,7 @@ final class RowIndex<K, V> {
                 && row.timestampMillis <= forgottenMillis[hash % FORGOTTEN_BUCKETS]) {
             return Intake.NEEDS_RELOAD;
         }
+        lingering.onRecord(row);
         KeyRecords<K, V> before = byKey.get(row.identity());
         if (before != null) {
             remove(before);
@@ -112,13 +113,8 @@ final class RowIndex<K, V> {
         return firstOf(obstacles);
     }
 
-    /** See {@link KeyRecords#lingeringRow}. */
-    Optional<Row<K, V>> lingeringRow() {
-        return firstOf(lingering);
-    }
-
-    int lingeringKeys() {
-        return lingering.size();
+    LingeringRows<K, V> lingering() {
+        return lingering;
     }
 
     /** Whether a new index would know a key that this one could not read. */
@@ -159,12 +155,17 @@ final class RowIndex<K, V> {
         for (KeyRecords<K, V> key : select(each -> each.latest().isTombstone() && !each.isObstacle())) {
             int hash = hashOf(key.latest());
             if (hasOnePartition) {
-                remove(key);
+                forget(key);
             } else if (hash < settledBelow) {
-                remove(key);
+                forget(key);
                 noteForgotten(hash % FORGOTTEN_BUCKETS, key.latest().timestampMillis);
             }
         }
+    }
+
+    private void forget(KeyRecords<K, V> key) {
+        lingering.onForgetting(key.latest().identity());
+        remove(key);
     }
 
     private void noteForgotten(int bucket, long millis) {
@@ -184,7 +185,7 @@ final class RowIndex<K, V> {
             return;
         }
         byKey.put(identity, key);
-        lingeringRow.ifPresent(row -> lingering.put(identity, row));
+        lingeringRow.ifPresent(lingering::add);
         if (key.isObstacle()) {
             obstacles.put(identity, latest);
         } else if (hasUnknownSchema) {

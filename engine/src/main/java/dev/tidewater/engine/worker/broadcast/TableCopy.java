@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.time.JobClock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -45,6 +46,8 @@ final class TableCopy<K, V> {
     private final Runnable wake;
     private final Backoff describing;
     private final Refill refill = new Refill();
+    private final RevivedRows revived = new RevivedRows();
+    private final List<BroadcastPast.Table> unchecked = new ArrayList<>();
     private @Nullable Load load;
 
     /** Why the last load was given up, until a later one has come to its end. */
@@ -109,24 +112,33 @@ final class TableCopy<K, V> {
         return recorded.topic().equals(table.topic());
     }
 
-    /** Whether it shows the topic that a range has recorded, and that has needed no mending since a time. */
-    boolean continues(BroadcastPast.Table recorded, long sinceMillis) {
-        return recorded.topicId().equals(shown().topic.id()) && mendedMillis <= sinceMillis;
+    /** Whether it shows the very topic that a range has recorded. */
+    boolean continues(BroadcastPast.Table recorded) {
+        return recorded.topicId().equals(shown().topic.id());
     }
 
-    /** Its latest version, as that of a time. */
+    long mendedMillis() {
+        return mendedMillis;
+    }
+
+    /** Tells it what a range that begins has recorded. It checks its rows against that at the next confirmed end. */
+    void recall(BroadcastPast.Table recorded) {
+        if (!unchecked.contains(recorded)) {
+            unchecked.add(recorded);
+        }
+        var _ = covers(ports.loop().nanos());
+    }
+
+    boolean hasChecked(BroadcastPast.Table recorded) {
+        return !unchecked.contains(recorded);
+    }
+
     BroadcastPast.Table recordAt(long millis) {
-        TableHistory<K, V> history = shown().history;
-        return recordOf(millis, history.prefixesOf(history.latest()).orElseThrow());
+        return shown().history.recordAt(table.topic(), shown().topic.id(), millis);
     }
 
-    /** The version of a later time, if that is another and is whole. */
     BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
-        TableHistory<K, V> history = shown().history;
-        return history.prefixesOf(history.versionAt(millis, ChangeTime.Reading.LATEST, recorded))
-                .filter(prefixes -> millis >= recorded.atMillis() && !prefixes.equals(recorded.prefixes()))
-                .map(prefixes -> recordOf(millis, prefixes))
-                .orElse(recorded);
+        return shown().history.advance(recorded, millis);
     }
 
     long latestChangeMillis() {
@@ -139,10 +151,6 @@ final class TableCopy<K, V> {
         }
         var _ = covers(ports.loop().nanos());
         return true;
-    }
-
-    private BroadcastPast.Table recordOf(long millis, List<BroadcastPast.Prefix> prefixes) {
-        return new BroadcastPast.Table(table.topic(), shown().topic.id(), millis, prefixes);
     }
 
     private Load shown() {
@@ -201,6 +209,7 @@ final class TableCopy<K, V> {
 
         void start() {
             load = this;
+            revived.onLoad(topic.id());
             readers.forEach(TableReader::read);
             confirmIfWanted();
             checkLater();
@@ -226,12 +235,15 @@ final class TableCopy<K, V> {
         }
 
         Optional<Problem> lingeringRow() {
-            String text = "%s was deleted under other bytes or in another partition, so it will come back when Kafka"
-                    + " removes that tombstone. Send a tombstone to %s. Keys with such rows: %d";
-            return index.lingeringRow()
+            String text = "%s was deleted under other bytes or in another partition, so Kafka will keep it for"
+                    + " longer than that tombstone. Send a tombstone to %s. Keys with such rows: %d";
+            return index.lingering()
+                    .rows()
+                    .findFirst()
                     .filter(_ -> confirmedNanos != Long.MIN_VALUE)
                     .map(row -> InputProblem.BROADCAST_ROW_LINGERS.of(
-                            table.topic(), text.formatted(row, row.address(), index.lingeringKeys())));
+                            table.topic(),
+                            text.formatted(row, row.address(), index.lingering().count())));
         }
 
         void confirmIfWanted() {
@@ -245,8 +257,15 @@ final class TableCopy<K, V> {
         public void onRow(Row<K, V> row) {
             boolean isRepeat = row.offset < passedOffsets[row.partition];
             if (!isRepeat) {
-                history.add(row, clock.highestMillis());
+                history.add(revived.include(row) ? row.lostTombstone() : row, clock.highestMillis());
             }
+            apply(row, isRepeat);
+            if (revived.include(row) && isCurrent()) {
+                apply(row.lostTombstone(), isRepeat);
+            }
+        }
+
+        private void apply(Row<K, V> row, boolean isRepeat) {
             switch (index.apply(row, isRepeat)) {
                 case TAKEN -> {}
                 case NEEDS_RELOAD -> reload();
@@ -271,15 +290,23 @@ final class TableCopy<K, V> {
 
         @Override
         public void reload() {
-            load = null;
+            end();
             TableCopy.this.start();
         }
 
         @Override
         public void giveUp(String why) {
-            load = null;
+            end();
             objection = Optional.of(why);
             ports.loop().schedule(RELOAD_PAUSE, TableCopy.this::start);
+        }
+
+        private void end() {
+            if (isShown() && unchecked.isEmpty()) {
+                // The next load may find fewer tombstones.
+                unchecked.add(recordAt(confirmedMillis));
+            }
+            load = null;
         }
 
         private void awaitMending(String why) {
@@ -326,8 +353,12 @@ final class TableCopy<K, V> {
             } else if (!index.endPass()) {
                 history.onAnotherPass();
                 new Load(topic, history, offsets).start();
+            } else if (revived.findIn(index, unchecked)) {
+                reload();
             } else {
-                refill.objectionTo(topic.id(), Arrays.stream(offsets).anyMatch(end -> end > 0), index.rowCount())
+                revived.objectionTo(index, unchecked, readers.stream().anyMatch(TableReader::hasMetGaps))
+                        .or(() -> refill.objectionTo(
+                                topic.id(), unchecked, index.rowCount(), history.endsWithTombstone()))
                         .or(this::strandedRow)
                         .ifPresentOrElse(this::awaitMending, () -> publish(offsets));
             }
@@ -347,6 +378,7 @@ final class TableCopy<K, V> {
             confirmedMillis = askedMillis;
             mendedMillis = awaitsMending ? clock.nowMillis() : mendedMillis;
             awaitsMending = index.obstacle().isPresent();
+            unchecked.clear();
             isFollowing = true;
             ends = List.of();
             confirmedNanos = askedNanos;

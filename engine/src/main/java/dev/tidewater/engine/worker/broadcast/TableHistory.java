@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Prefix;
 import dev.tidewater.engine.worker.broadcast.ChangeTime.Reading;
@@ -74,7 +75,29 @@ final class TableHistory<K, V> {
         return latest;
     }
 
-    List<Cut> latest() {
+    boolean endsWithTombstone() {
+        return partitions.stream().anyMatch(PartitionChanges::endsWithTombstone);
+    }
+
+    /** The latest version, as that of a time. */
+    BroadcastPast.Table recordAt(String topic, TopicId id, long millis) {
+        return new BroadcastPast.Table(
+                topic, id, millis, prefixesOf(latest()).orElseThrow(), RevivedRows.toRecord(index));
+    }
+
+    /** With the version of a later time, if that is another and is whole. */
+    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
+        Optional<List<Prefix>> later = prefixesOf(versionAt(millis, Reading.LATEST, recorded))
+                .filter(prefixes -> millis >= recorded.atMillis() && !prefixes.equals(recorded.prefixes()));
+        return new BroadcastPast.Table(
+                recorded.topic(),
+                recorded.topicId(),
+                later.isPresent() ? millis : recorded.atMillis(),
+                later.orElse(recorded.prefixes()),
+                RevivedRows.toRecord(index));
+    }
+
+    private List<Cut> latest() {
         return partitions.stream().map(PartitionChanges::latest).toList();
     }
 
@@ -99,7 +122,7 @@ final class TableHistory<K, V> {
     }
 
     /** Empty unless the version is whole. */
-    Optional<List<Prefix>> prefixesOf(List<Cut> version) {
+    private Optional<List<Prefix>> prefixesOf(List<Cut> version) {
         return Optional.of(version)
                 .filter(cuts -> cuts.stream().allMatch(Cut::isWhole))
                 .map(cuts -> IntStream.range(0, cuts.size())

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,6 +60,21 @@ class RowIndexTest {
 
         assertThat(load(partitions).rows()).containsExactlyInAnyOrderElementsOf(latestRows());
         assertThat(mostPasses > 1).isEqualTo(partitions > 1);
+    }
+
+    @Test
+    void aRowStillLingersWhenItsKeyHasBeenForgottenUntilItsOwnTombstoneComes() {
+        for (int key = 0; key < KEYS; key++) {
+            append(0, key, 1, false, key);
+            append(0, key, 2, true, key);
+        }
+        RowIndex<Byte, Byte> index = load(1);
+        assertThat(index.keys().count()).isLessThan(KEYS);
+        assertThat(index.lingering().count()).isEqualTo(KEYS);
+
+        index.apply(append(0, 0, 1, true, KEYS), false);
+
+        assertThat(index.lingering().count()).isEqualTo(KEYS - 1);
     }
 
     private RowIndex<Byte, Byte> load(int partitions) {
