@@ -140,6 +140,7 @@ public final class Judge {
         }
         statuses("main");
         statuses("heir");
+        releases();
         latency();
         if (Files.exists(dir.resolve("entries"))) {
             new TrialJudge(this).judge();
@@ -173,9 +174,10 @@ public final class Judge {
             int code = Integer.parseInt(note[2].split(" ", 0)[1]);
             boolean termed = note[2].endsWith("after-sigterm");
             if (code == 137) {
-                // No process gives itself SIGKILL, so this is one more fault, dealt by the machine.
-                remarks.add(Tape.clock(parseLong(note[0])) + " something other than the check killed "
-                        + note[2].split(" ", 0)[0] + ". See whether memory ran out.");
+                fail(
+                        "PR42",
+                        Tape.clock(parseLong(note[0])) + " something other than the check killed "
+                                + note[2].split(" ", 0)[0] + ". See whether memory ran out.");
             } else if (code == 1 && note[2].contains(" other-code ")) {
                 count("workers refused for their code");
             } else if (!((code == 0 && (termed || note[2].startsWith("w"))) || (code == 143 && termed))) {
@@ -184,6 +186,22 @@ public final class Judge {
                         Tape.clock(parseLong(note[0])) + " a node exited: " + note[2]);
             }
         }
+    }
+
+    /** A worker that was released has no part in the job any more, so no later status may count on its process. */
+    private void releases() {
+        Map<String, String[]> left = new HashMap<>();
+        notes("left").forEach(note -> left.put(note[2], note));
+        each("members", f -> {
+            String[] note = left.get(f[1]);
+            if (note != null && parseLong(note[0]) < parseLong(f[0])) {
+                left.remove(f[1]);
+                fail(
+                        "PR42",
+                        Tape.clock(parseLong(note[0])) + " " + f[1] + " exited with 0, and was still " + f[2]
+                                + " afterwards");
+            }
+        });
     }
 
     /** Works out from the log alone what must happen to each record, and finds every acknowledged one in it. */

@@ -55,6 +55,14 @@ class JoinBacklogTest {
 
     @ParameterizedTest
     @EnumSource
+    void anEventOfTheFirstBacklogSeesNoRowThatWasSentAndStampedAfterIt(Disruption disruption) {
+        Rig rig = new Rig(disruption, JoinBacklogTest::enrich);
+        rig.harness.atOnce(() -> rig.send("left", "ann", "old", 1).send("right", "ann", "basic", 900));
+        assertThat(rig.results()).containsExactly("ann old none");
+    }
+
+    @ParameterizedTest
+    @EnumSource
     void anEventOfTheFirstBacklogSeesTheRowOfItsTime(Disruption disruption) {
         for (long start : List.of(0L, NOW)) {
             Rig rig = new Rig(disruption, JoinBacklogTest::enrich);

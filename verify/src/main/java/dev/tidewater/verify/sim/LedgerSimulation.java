@@ -8,6 +8,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.verify.sim.check.Audit;
 import dev.tidewater.verify.sim.check.ContainmentChecker;
@@ -44,6 +45,7 @@ import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -55,6 +57,7 @@ final class LedgerSimulation extends Simulation {
 
     private enum Story {
         WHOLE,
+        GROWTH,
         OUTPUTS,
         STALLS,
         OUTPUT_IDS,
@@ -98,6 +101,11 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.STALLS);
     }
 
+    /** Ends with a growth of the input, which few seeds of the whole story do. */
+    static LedgerSimulation ofGrowth(long seed) {
+        return new LedgerSimulation(seed, Story.GROWTH);
+    }
+
     static LedgerSimulation ofOutputsWithIds(long seed) {
         return new LedgerSimulation(seed, Story.OUTPUT_IDS);
     }
@@ -131,8 +139,7 @@ final class LedgerSimulation extends Simulation {
         cluster = story == Story.OUTPUT_IDS
                 ? new Cluster(world, scenario, this::jobWithIds)
                 : new Cluster(world, scenario);
-        // Its oracle goes by one partition for each key. GrowthSimulation has the jobs that follow their input.
-        cluster.operate(Scaling.MANUAL.followingGrowth(false), Duration.ZERO);
+        cluster.operate(Scaling.MANUAL.followingGrowth(followsGrowth()), Duration.ZERO);
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         nemesis = new Nemesis(world, scenario, cluster);
         operator = new Operator(world, scenario, cluster, nemesis::lastMove);
@@ -154,6 +161,7 @@ final class LedgerSimulation extends Simulation {
     void play() {
         switch (story) {
             case WHOLE -> playWhole();
+            case GROWTH -> playUpToAGrowth();
             case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
             case MAINTENANCE -> playOnlyMaintenance();
             case PARTS -> playInParts();
@@ -183,6 +191,13 @@ final class LedgerSimulation extends Simulation {
         if (world.dice().chance(0.05)) {
             growInput();
         }
+    }
+
+    private void playUpToAGrowth() {
+        storm(scenario.stormNanos());
+        calm();
+        blackout();
+        growInput();
     }
 
     /** The limits are lowered while the job runs, from when its feature level allows for parts. */
@@ -455,16 +470,29 @@ final class LedgerSimulation extends Simulation {
         progress.await("the audit", audit::missing);
     }
 
-    /** Records that now look misplaced must be neither applied nor rejected, and the job must say why it has stopped. */
+    private boolean followsGrowth() {
+        return seed % 2 != 0;
+    }
+
+    /** The records of keys that change their partition count once and in order, but not while the job is asking. */
     private void growInput() {
         LOG.info("the input gains a partition");
         world.coverage().reached(Situation.INPUT_GAINED_PARTITIONS);
+        // It finds a key's state by the offset in one partition. The audit compares the states that follow.
+        twins.stop();
         cluster.kafka().grow(Ledger.INPUT, scenario.partitions() + 1);
-        senders.sendAfterGrowth(scenario.partitions() + 1);
-        progress.await("the job to notice", () -> {
-            boolean noticed = operator.status().stream().anyMatch(job -> job.has(InputProblem.INPUT_GREW));
-            return noticed ? Optional.empty() : Optional.of("it reports no problem with its input's partitions");
-        });
-        timeline().runFor(Timeline.SECONDS);
+        Runnable expectResults = senders.sendAfterGrowth(scenario.partitions() + 1);
+        if (followsGrowth()) {
+            expectResults.run();
+        } else {
+            progress.await("the job to notice", () -> {
+                boolean noticed = operator.status().stream().anyMatch(job -> job.has(InputProblem.INPUT_GREW));
+                return noticed ? Optional.empty() : Optional.of("it reports no problem with its input's partitions");
+            });
+            timeline().runFor(Timeline.SECONDS);
+            expectResults.run();
+            operator.client().remedy(new Remedy.FollowInput("", List.of()), true, _ -> {});
+        }
+        settleAndAudit();
     }
 }

@@ -7,6 +7,8 @@ import java.util.function.LongFunction;
 enum SimulatedJob {
     /** One stage, with every kind of state, and reads. */
     LEDGER(LedgerSimulation::new),
+    /** The ledger's input then gains a partition, which the job follows by itself or on the operator's word. */
+    GROWN_LEDGER(LedgerSimulation::ofGrowth),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
     /** Some of the ledger's output partitions stall through moves and failovers, and all other results must come out meanwhile. */

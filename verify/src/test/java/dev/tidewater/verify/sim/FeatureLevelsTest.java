@@ -17,8 +17,11 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tidewater itself is upgraded under a running job. The older build supports level 0 only. */
+/** Tidewater itself is upgraded under a running job. The older build supports level 0 only, unless a test takes its level. */
 class FeatureLevelsTest extends StagedJob {
     private static final FeatureLevels OLDER = new FeatureLevels(0, 0);
     private static final FeatureLevels NEWER = FeatureLevels.OF_THIS_BUILD;
@@ -56,16 +59,17 @@ class FeatureLevelsTest extends StagedJob {
         assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 2);
     }
 
-    @Test
-    void aPinnedJobKeepsTheOlderFormatsUntilAnOperatorRaisesIt() {
-        cluster.pinFeatureLevel(0);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aPinnedJobKeepsTheOlderFormatsUntilAnOperatorRaisesIt(int level) {
+        cluster.pinFeatureLevel(level);
         startAndServeEveryKey();
         assertThat(raise(Optional.empty(), false).kind()).isEqualTo(RemedyAnswer.Kind.UNCONFIRMED);
         world.timeline().runFor(90 * SECONDS);
 
-        assertThat(features().waiting().orElseThrow()).contains("--feature-level 0", "raise-feature-level");
-        assertThat(controlFormats).containsOnly(CONTROL_FORMAT);
-        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT);
+        assertThat(features().waiting().orElseThrow()).contains("--feature-level " + level, "raise-feature-level");
+        assertThat(controlFormats).containsOnly(CONTROL_FORMAT + level);
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + level);
 
         List<?> terms = terms();
         assertThat(raise(Optional.empty(), true).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
@@ -77,17 +81,19 @@ class FeatureLevelsTest extends StagedJob {
         assertThat(terms()).isEqualTo(terms);
     }
 
-    @Test
-    void theLevelRisesByItselfOnlyOnceTheLastWorkerIsReplaced() {
-        cluster.installTidewater(_ -> OLDER);
+    @ParameterizedTest
+    @CsvSource({"0, level 0", "1, levels 0 to 1"})
+    void theLevelRisesByItselfOnlyOnceTheLastWorkerIsReplaced(int level, String supported) {
+        cluster.installTidewater(_ -> new FeatureLevels(0, level));
         startAndServeEveryKey();
         cluster.installTidewater(_ -> NEWER);
         Machine last = cluster.workers().getLast();
         cluster.machines().stream().filter(machine -> !machine.equals(last)).forEach(this::restart);
         world.timeline().runFor(60 * SECONDS);
 
-        assertThat(features().level()).isZero();
-        assertThat(features().waiting().orElseThrow()).contains("worker " + last + " supports only feature level 0");
+        assertThat(features().level()).isEqualTo(level);
+        assertThat(features().waiting().orElseThrow())
+                .contains("worker " + last + " supports only feature " + supported);
         assertThat(raise(Optional.empty(), true).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
 
         restart(last);

@@ -19,9 +19,11 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a running join waits for, and what it does not. */
@@ -123,6 +125,26 @@ class JoinWaitsTest extends StagedJoin {
         pass(1);
 
         assertThat(laterResults()).isEqualTo(upTo(60));
+    }
+
+    /** The timings are those of the test above. */
+    @ParameterizedTest
+    @MethodSource("sixtyTimings")
+    void aJoinThatWasGivenNoOrderNeverLetsThatEventMissTheRow(int timing) {
+        world.timeline().runFor(timing * timing * MILLIS);
+        produce(ROWS, 1, 0);
+        world.timeline().runFor(timing % 3 * 10 * MILLIS);
+        produce(INPUT, 0, 1_000);
+        pass(3);
+        if (laterResults().isEmpty()) {
+            answerAsAdvised(JoinOrder.ARRIVAL);
+        }
+
+        assertHealthyWith(1L);
+    }
+
+    static IntStream sixtyTimings() {
+        return IntStream.rangeClosed(1, 60);
     }
 
     /** As with a producer's linger.ms, or a busy sender. */

@@ -99,6 +99,13 @@ class SimulationTest {
     }
 
     @Test
+    void theLedgerCountsEachEventOnceAfterItsInputHasGrown() {
+        Campaign campaign = Campaign.run(SimulatedJob.GROWN_LEDGER, 1, 12, CORES, _ -> {});
+
+        assertThat(campaign.failures()).isEmpty();
+    }
+
+    @Test
     void routineWorkOnBrokersNeedsNoOperator() {
         Campaign campaign = Campaign.run(SimulatedJob.MAINTENANCE, 1, 50, CORES, _ -> {});
 

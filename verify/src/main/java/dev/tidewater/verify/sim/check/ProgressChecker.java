@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.check;
 
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.StoreMarker;
@@ -115,8 +116,9 @@ public final class ProgressChecker {
         if (active == job.wantedWorkers() && !job.problems().isEmpty()) {
             return Optional.of("the job reports a problem");
         }
+        PartitionIds ids = PartitionIds.consecutive(List.of(job.partitions()));
         return ranges.stream()
-                .filter(range -> !isSound(range) || !hasCaughtUp(range))
+                .filter(range -> !isSound(range) || !hasCaughtUp(range, ids))
                 .map(range -> "a range is not at rest: " + range)
                 .findFirst();
     }
@@ -125,10 +127,14 @@ public final class ProgressChecker {
         return range.phase() == RangeStatus.Phase.SETTLED && range.problem().isEmpty();
     }
 
-    private boolean hasCaughtUp(RangeStatus range) {
-        SimPartition input =
-                cluster.kafka().partitions(Ledger.INPUT).get(range.range().partition());
-        return range.lag() == 0 && range.offset() == input.extent().end();
+    private boolean hasCaughtUp(RangeStatus range, PartitionIds ids) {
+        List<SimPartition> input = cluster.kafka().partitions(Ledger.INPUT);
+        return range.lag() == 0
+                && range.bySource().stream()
+                        .allMatch(source -> source.offset()
+                                == input.get(ids.indexOf(source.partition()))
+                                        .extent()
+                                        .end());
     }
 
     private static long countIn(JobStatus job, JobStatus.Role role) {

@@ -142,14 +142,21 @@ public final class LedgerSenders {
         keys.forEach(key -> send(key, new LedgerEvent(LedgerEvent.Kind.SCAN, ++sent, -2, scenario.slots())));
     }
 
-    /** Sends what a producer that has seen the input grow would, and expects nothing of it. */
-    public void sendAfterGrowth(int partitions) {
+    /** Sends what a producer that has seen the input grow would. The oracle expects it once the returned action has run. */
+    public Runnable sendAfterGrowth(int partitions) {
+        List<Runnable> expectations = new ArrayList<>();
+        long now = world.timeline().wallMillis();
         for (History key : keys) {
             int partition = scenario.partitionOf(key.key(), partitions);
             if (partition != key.partition()) {
-                produce(partition, record(key, new LedgerEvent(LedgerEvent.Kind.COUNT, ++sent, 0, 0)));
+                LedgerEvent event = new LedgerEvent(LedgerEvent.Kind.COUNT, ++sent, 0, 0);
+                produce(partition, record(key, event));
+                // The oracle's offsets are those of the key's first partition, whose last event is committed first.
+                long offset = key.versions().getLast().offset();
+                expectations.add(() -> oracle.apply(key, event, offset, now));
             }
         }
+        return () -> expectations.forEach(Runnable::run);
     }
 
     /** A bad record whose dead letter does not fit a topic with a low size limit. */
