@@ -12,4 +12,4 @@ A term may publish outside its scope only once the control log or the store has 
 No fix has been tried.
 
 ## Test
-None that is expected to fail. `OutputScopeTest.withNoStoreEitherItWaitsAndSoIsNotRepeated` shows the wait.
+`OutputScopeTest.theFirstResultForAnotherPartitionNeedsNeitherAControllerNorTheStore` is expected to fail. `withNoStoreEitherItWaitsAndSoIsNotRepeated` shows what the wait protects.

@@ -12,4 +12,4 @@ The check for a lost tail must ask every partition that the term may have writte
 No fix has been tried.
 
 ## Test
-None that is expected to fail. `LostTailsTest.aSoundJobGoesOnByItselfWhenTheAwaitedOutputIsBack` shows the wait.
+`LostTailsTest.aFailoverAfterAnElectionThatLostNothingDoesNotWaitForAnOutput` is expected to fail.

@@ -59,6 +59,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Compressors compressors;
     private final SharedRequests<ProducerFences.Fence, Boolean> fences;
     private final SharedRequests<ProducerStates.Of, List<ProducerState>> producers;
+    private final SharedScans scans;
     private final IoThread io;
 
     private KafkaLog(AdminClientConfig config, Executor loop, BrokerClock clock) {
@@ -94,6 +95,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         compressors = new Compressors(config.originals());
         fences = new SharedRequests<>(new ProducerFences(connections));
         producers = new SharedRequests<>(new ProducerStates(connections));
+        scans = new SharedScans(connections);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -389,9 +391,9 @@ public final class KafkaLog implements Log, AutoCloseable {
     public void traceProducer(
             Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
         Consumer<Result<ProducerTrace>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> search = leader -> new ProducerSearch(
-                        connections, offsets, producers, guards, timers, leader, producerId, answer)
-                .start(floor, clock::earliestMillis);
+        Consumer<Leader> search =
+                leader -> new ProducerSearch(scans, offsets, producers, guards, timers, leader, producerId, answer)
+                        .start(floor, clock::earliestMillis);
         io.submitAfterStep(() -> routes.find(partition, Answers.onOk(answer, search)));
     }
 

@@ -6,17 +6,10 @@ import dev.tidewater.engine.port.ProducerTrace;
 import dev.tidewater.engine.port.Result;
 import java.time.Duration;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.DescribeProducersResponseData.ProducerState;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * One search for a producer's last sequence: in the broker's producer state, or failing that in the batch headers from a
@@ -24,7 +17,6 @@ import org.apache.kafka.common.requests.FetchResponse;
  * requests before and after it name the same one, so the answer describes one leader's log or the search fails.
  */
 final class ProducerSearch {
-    private static final int FETCH_BYTES = 4 << 20;
     private static final long REPLICATION_POLL_MILLIS = 5;
 
     /**
@@ -34,7 +26,7 @@ final class ProducerSearch {
      */
     private static final long MAX_STATE_AGE_MILLIS = Duration.ofDays(1).toMillis();
 
-    private final Connections connections;
+    private final SharedScans scans;
     private final Offsets offsets;
     private final SharedRequests<ProducerStates.Of, List<ProducerState>> states;
     private final OutputGuards guards;
@@ -45,7 +37,7 @@ final class ProducerSearch {
     private final Consumer<Result<ProducerTrace>> then;
 
     ProducerSearch(
-            Connections connections,
+            SharedScans scans,
             Offsets offsets,
             SharedRequests<ProducerStates.Of, List<ProducerState>> states,
             OutputGuards guards,
@@ -53,7 +45,7 @@ final class ProducerSearch {
             Leader leader,
             long producerId,
             Consumer<Result<ProducerTrace>> then) {
-        this.connections = connections;
+        this.scans = scans;
         this.offsets = offsets;
         this.states = states;
         this.guards = guards;
@@ -141,54 +133,8 @@ final class ProducerSearch {
                 floor.leaderEpoch(),
                 epochEnd -> offsets.extentAt(leader, Answers.onOk(then, extent -> {
                     ProducerTrace.Scan scan = new ProducerTrace.Scan(floor, end, extent.start(), epochEnd);
-                    fetch(scan, Math.max(scan.nextOffset(), extent.start()), end.offset());
+                    scans.add(
+                            leader, producerId, scan, Math.max(scan.nextOffset(), extent.start()), end.offset(), then);
                 })));
-    }
-
-    private void fetch(ProducerTrace.Scan scan, long offset, long end) {
-        if (offset >= end) {
-            then.accept(Result.ok(scan.finish()));
-            return;
-        }
-        Fetch fetch = new Fetch();
-        fetch.add(leader, offset, FETCH_BYTES);
-        // Somebody else's open transaction must not hide our batches behind it.
-        fetch.send(
-                connections,
-                leader.broker(),
-                Lane.READ,
-                IsolationLevel.READ_UNCOMMITTED,
-                0,
-                Answers.onOk(then, response -> receive(scan, Fetch.share(leader, response), offset, end)));
-    }
-
-    private void receive(ProducerTrace.Scan scan, PartitionData share, long offset, long end) {
-        if (!isOk(share.errorCode(), "read")) {
-            return;
-        }
-        long next = offset;
-        try {
-            for (RecordBatch batch : FetchResponse.recordsOrFail(share).batches()) {
-                batch.ensureValid();
-                scan.onBatch(
-                        batch.baseOffset(),
-                        batch.nextOffset(),
-                        batch.producerId() == producerId ? OptionalInt.of(batch.lastSequence()) : OptionalInt.empty());
-                next = batch.nextOffset();
-            }
-        } catch (KafkaException e) {
-            then.accept(Answers.refused(partition + " is damaged at offset " + next + ": " + e.getMessage()));
-            return;
-        }
-        // If there was nothing, compaction has left nothing before the end.
-        fetch(scan, next > offset ? next : end, end);
-    }
-
-    /** Otherwise the search has been ended. */
-    private boolean isOk(short errorCode, String action) {
-        if (errorCode != Errors.NONE.code()) {
-            then.accept(Answers.failure(action + " " + partition, Errors.forCode(errorCode)));
-        }
-        return errorCode == Errors.NONE.code();
     }
 }

@@ -12,11 +12,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Forwards connections from one loopback port to another, and delays all that comes back. */
 final class SlowLink implements AutoCloseable {
     private final ServerSocket server;
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private final LongAdder returned = new LongAdder();
     private volatile Duration roundTrip = Duration.ZERO;
     private volatile Duration memory = Duration.ofDays(1);
 
@@ -31,6 +33,10 @@ final class SlowLink implements AutoCloseable {
                 background(() -> delay(broker, client));
             }
         });
+    }
+
+    long returnedBytes() {
+        return returned.sum();
     }
 
     void setRoundTrip(Duration newRoundTrip) {
@@ -70,6 +76,7 @@ final class SlowLink implements AutoCloseable {
             byte[] buffer = new byte[1 << 16];
             for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
                 byte[] bytes = Arrays.copyOf(buffer, length);
+                returned.add(length);
                 long dueNanos = System.nanoTime() + roundTrip.toNanos();
                 var _ = inOrder.submit(() -> {
                     TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());

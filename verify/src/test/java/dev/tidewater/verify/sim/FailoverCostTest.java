@@ -2,11 +2,15 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.journal.output.ExcessSearches;
+import dev.tidewater.engine.journal.output.SequenceEnd;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,10 +21,14 @@ class FailoverCostTest extends StagedCounts {
     private static final int DEAD_LETTER_PARTITIONS = 1_000;
 
     private final List<Partition> searched = new ArrayList<>();
+    private final List<Ports> anyPorts = new ArrayList<>();
 
     @BeforeEach
     void start() {
-        cluster.tap((_, ports) -> notingSearches(ports));
+        cluster.tap((_, ports) -> {
+            anyPorts.add(notingSearches(ports));
+            return anyPorts.getLast();
+        });
         cluster.kafka().grow(REJECTS, DEAD_LETTER_PARTITIONS);
         startAndCountTwo();
         searched.clear();
@@ -42,6 +50,28 @@ class FailoverCostTest extends StagedCounts {
         failOver();
 
         assertThat(Set.copyOf(searched)).hasSize(DEAD_LETTER_PARTITIONS + 1);
+    }
+
+    /** They are more than may run at once. SharedScansIT shows that searches which run together share their reading. */
+    @Test
+    void failoversThatComeTogetherSearchEachPartitionAtTheSameTime() {
+        ExcessSearches searches = new ExcessSearches(anyPorts.getLast());
+
+        for (int producer = 0; producer < 5; producer++) {
+            for (int index = 0; index < DEAD_LETTER_PARTITIONS; index++) {
+                searches.add(
+                        new SequenceEnd(new Partition(REJECTS, index), producer, 0, Position.END),
+                        true,
+                        () -> true,
+                        _ -> {});
+            }
+        }
+        pass(5);
+
+        assertThat(searched).hasSize(5 * DEAD_LETTER_PARTITIONS);
+        // The first failover found the way free.
+        assertThat(Collections.indexOfSubList(searched, Collections.nCopies(4, new Partition(REJECTS, 500))))
+                .isPositive();
     }
 
     private void failOver() {

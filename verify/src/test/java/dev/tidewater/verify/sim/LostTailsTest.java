@@ -232,13 +232,7 @@ class LostTailsTest extends StagedCounts {
 
     @Test
     void aSoundJobGoesOnByItselfWhenTheAwaitedOutputIsBack() {
-        pass(4);
-        cluster.machines().forEach(Machine::losePower);
-        pass(2);
-        journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
-        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
-        cluster.machines().forEach(cluster::boot);
-        pass(90);
+        Runnable bringBack = restartAfterAnElectionWithTheOutputAway();
         assertReported(AWAITED_OUTPUT);
 
         bringBack.run();
@@ -247,6 +241,28 @@ class LostTailsTest extends StagedCounts {
 
         assertRight(3);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aFailoverAfterAnElectionThatLostNothingDoesNotWaitForAnOutput() {
+        var _ = restartAfterAnElectionWithTheOutputAway();
+
+        KnownBug.expectFailure(
+                "KN24",
+                AWAITED_OUTPUT,
+                () -> assertThat(problems()).noneMatch(problem -> problem.contains(AWAITED_OUTPUT)));
+    }
+
+    /** Returns what brings the output back. */
+    private Runnable restartAfterAnElectionWithTheOutputAway() {
+        pass(4);
+        cluster.machines().forEach(Machine::losePower);
+        pass(2);
+        journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.machines().forEach(cluster::boot);
+        pass(90);
+        return bringBack;
     }
 
     @Test

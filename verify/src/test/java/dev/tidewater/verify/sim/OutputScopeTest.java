@@ -164,20 +164,15 @@ class OutputScopeTest extends StagedCounts {
     }
 
     @Test
-    void failoversThatComeTogetherReadAScatteredOutputOnce() {
-        emit(3, 7);
-        searches.clear();
+    void theFirstResultForAnotherPartitionNeedsNeitherAControllerNorTheStore() {
+        stopTheControllers();
+        var _ = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
 
-        killAtAnElection(0, 1, 2);
+        emit(0, 1);
+        pass(30);
 
-        assertThat(resultsIn(7)).isOne();
-        long reads = searches.stream().filter(new Search(7, 0)::equals).count();
         KnownBug.expectFailure(
-                "FL4",
-                "read 3 times",
-                () -> assertThat(reads)
-                        .as("another worker's result is read %d times", reads)
-                        .isLessThanOrEqualTo(1));
+                "KN20", "but was: 0L", () -> assertThat(resultsIn(1)).isOne());
     }
 
     @Test

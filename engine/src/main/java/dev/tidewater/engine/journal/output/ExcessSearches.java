@@ -5,17 +5,23 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Makes searches past {@link SequenceEnd}s take turns. A fleet that stops needs one for every worker and output partition. While a
+ * Makes searches past {@link SequenceEnd}s take turns. A fleet that stops needs one for every worker and output partition. All that
+ * wait for one partition begin together, so that the log can read its records once for them all. While a
  * partition does not answer, one of its searches at a time is made, and the others wait.
  */
 public final class ExcessSearches {
+    /** The last partition to get its turn may add one for each term. */
     private static final int MOST_AT_ONCE = 1_024;
 
     private record Search(
@@ -41,7 +47,7 @@ public final class ExcessSearches {
     }
 
     private final Ports ports;
-    private final Deque<Search> waiting = new ArrayDeque<>();
+    private final SequencedMap<Partition, List<Search>> waiting = new LinkedHashMap<>();
     private final Map<Partition, Outage> outages = new HashMap<>();
     private int running;
 
@@ -51,36 +57,43 @@ public final class ExcessSearches {
 
     /** As {@link SequenceEnd#findExcess}, but with no answer if it is not wanted when its turn comes. */
     public void add(SequenceEnd end, boolean readsRecords, BooleanSupplier isWanted, Consumer<Result<Integer>> then) {
-        waiting.add(new Search(
+        enqueue(new Search(
                 end.partition(), answer -> end.findExcess(ports.log(), readsRecords, answer), isWanted, then));
         startSome();
     }
 
     /** The same for {@link SequenceEnd#fenceAndFindExcess}. */
     public void addWithFence(SequenceEnd end, BooleanSupplier isWanted, Consumer<Result<Integer>> then) {
-        waiting.add(new Search(end.partition(), answer -> end.fenceAndFindExcess(ports.log(), answer), isWanted, then));
+        enqueue(new Search(end.partition(), answer -> end.fenceAndFindExcess(ports.log(), answer), isWanted, then));
         startSome();
+    }
+
+    private void enqueue(Search search) {
+        waiting.computeIfAbsent(search.partition(), _ -> new ArrayList<>()).add(search);
     }
 
     private void startSome() {
         while (running < MOST_AT_ONCE && !waiting.isEmpty()) {
-            Search search = waiting.removeFirst();
-            Partition partition = search.partition();
-            Outage outage = outages.get(partition);
-            if (outage != null) {
-                outage.held.add(search);
-                if (outage.isDue) {
-                    tryNext(partition, outage);
-                }
-            } else if (search.isWanted().getAsBoolean()) {
-                run(search, result -> {
-                    if (isUnanswered(result) && !outages.containsKey(partition)) {
-                        Outage begun = new Outage(new Backoff(ports.loop()));
-                        outages.put(partition, begun);
-                        tryLater(partition, begun);
-                    }
-                });
+            waiting.pollFirstEntry().getValue().forEach(this::start);
+        }
+    }
+
+    private void start(Search search) {
+        Partition partition = search.partition();
+        Outage outage = outages.get(partition);
+        if (outage != null) {
+            outage.held.add(search);
+            if (outage.isDue) {
+                tryNext(partition, outage);
             }
+        } else if (search.isWanted().getAsBoolean()) {
+            run(search, result -> {
+                if (isUnanswered(result) && !outages.containsKey(partition)) {
+                    Outage begun = new Outage(new Backoff(ports.loop()));
+                    outages.put(partition, begun);
+                    tryLater(partition, begun);
+                }
+            });
         }
     }
 
@@ -102,7 +115,7 @@ public final class ExcessSearches {
                 tryLater(partition, outage);
             } else {
                 outages.remove(partition);
-                waiting.addAll(outage.held);
+                outage.held.forEach(this::enqueue);
             }
         });
     }
