@@ -27,7 +27,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - [TP2](bug-TP2-timers-left-in-a-join.md) may return if the timers are dropped in one change and the join comes in the next.
 - `GraphDiff.staleRows` ignores a table's intermediate stage that is replaced.
 - An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.
-- A broadcast table's index that forgets deleted keys also drops their `broadcast-row-lingers` warnings.
 - A dry call takes a pending schema for acceptance.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
 - An export drops `timeless` records and schema verdicts.
