@@ -1,6 +1,8 @@
-# RC1. Two release checks can fail on behaviour that the manual describes
+# RC1. A slow follower and a small limit on batches together make a job fall behind
 
-**Open.** Rank check, weak check. Two of [the release checks of 0.2](../runs/promise-checks.md#the-release-checks-of-02) failed for three causes. Every result was right in both.
+**Open.** An output partition takes one batch at a time, so with a `max.message.bytes` of a few kilobytes and a follower that takes seconds, results come too slowly. None is wrong, and the job catches up afterwards.
+
+Two of [the release checks of 0.2](../runs/promise-checks.md#the-release-checks-of-02) failed for three causes. The second and third were the system's bugs, and are fixed.
 
 ## Small batches behind a slow follower
 `chaos --operations` failed P15 with seed 8004: 172 meters lacked results after 120 s of the drill with a slow follower.
@@ -18,18 +20,19 @@ The outside check failed PR52 with seed 8008. One status, which was asked for 0.
 The control log's broker had been paused, and statuses had just taken up to 4 s. While that log is slow, `DurableReplies` answers with the latest status that has become durable, [as the manual says](../../docs/operations.md#slow-brokers-and-quotas).
 The record does not keep a status's problems, so that this one said it was late is inferred. The judge allows for no late status.
 
+**Fixed.** Before it answers an order, `DurableReplies` now prepares a late status with that plan, which becomes durable first. That costs one more status for each plan while the log is slow. `LateStatusTest` showed plan 1 after plan 2 had been answered.
+
 ## Workers that start before their topic exists
 The same run failed PR42 twice. `Changes.changeGraph` restarts a controller and the spare workers on the new graph at the same moment, and leaves it to that controller to create `tidewater.main.to.audit`.
 Two workers were quicker, and exited with "has no topic tidewater.main.to.audit; create it first". They were started again, and the graph changed.
 
-[The manual's steps](../../docs/changing-the-graph.md#on-other-machines) have the topics first, and `tidewater upgrade` starts its workers with `--await-outputs`. The check does neither. Those steps did not name that option, and now do.
+A worker took a listening controller for proof that the topics exist, but that controller may have the old graph.
 
-## Design for a fix
-No check has been changed, since a changed check needs a second reader.
+**Fixed.** A worker waits for a missing topic, and its log names it. So a misspelt topic no longer ends a worker either. `WorkerBeforeItsTopicsIT` fails without the fix.
 
-- The drill's goal would follow from the limit and the time of a write: each write must bring a full batch until the backlog has gone.
-- The record would keep whether a status says that it is late. Only such a status could show an earlier plan, and only for a few writes.
-- `changeGraph` would give its workers `--await-outputs`.
+## What is left
+The small batches. Several batches in flight to one partition would end that, but the search for a failed worker's last results assumes one. It has not been tried.
+Otherwise the drill's goal would have to follow from the limit and the time of a write: each write must bring a full batch until the backlog has gone.
 
 ## Test
-None is marked as expected to fail. The faults are in runs of real processes that take 9 and 16 minutes, and they depend on timing.
+`SmallBatchesTest` is expected to fail.

@@ -23,7 +23,11 @@ final class DurableReplies {
     private final StatusBuilder overview;
     private @Nullable Observation late;
     private long lateTakenNanos;
-    private boolean preparing;
+
+    /** How many observations wait to be durable, and the plan that the last of them shows. */
+    private int preparing;
+
+    private long preparedPlan;
 
     DurableReplies(LeaderContext context, StatusBuilder overview) {
         this.context = context;
@@ -34,16 +38,21 @@ final class DurableReplies {
     void tick() {
         if (!decisions.isSlow()) {
             late = null;
-        } else if (!preparing) {
-            preparing = true;
-            Observation observation = overview.observe(SAMPLES_MILLIS);
-            long takenNanos = context.nanos();
-            decisions.whenDurable(() -> {
-                preparing = false;
-                lateTakenNanos = takenNanos;
-                late = observation;
-            });
+        } else if (preparing == 0) {
+            prepare();
         }
+    }
+
+    private void prepare() {
+        preparing++;
+        preparedPlan = context.state().plan().number();
+        Observation observation = overview.observe(SAMPLES_MILLIS);
+        long takenNanos = context.nanos();
+        decisions.whenDurable(() -> {
+            preparing--;
+            lateTakenNanos = takenNanos;
+            late = observation;
+        });
     }
 
     void describe(Consumer<Response> reply) {
@@ -76,6 +85,11 @@ final class DurableReplies {
         if (decisions.obstacle().isPresent()) {
             decline.run();
             return;
+        }
+        if ((late != null || preparing > 0)
+                && preparedPlan != context.state().plan().number()) {
+            // Whoever has this answer must not be shown an earlier plan.
+            prepare();
         }
         decisions.whenDurable(() -> once.send(response));
         if (once.to != null) {

@@ -308,6 +308,7 @@ final class Leader implements RpcEndpoint.Handler {
                 if (state.findTenure(checkpoint.epoch())
                         .filter(tenure -> !tenure.standsAlone())
                         .isPresent()) {
+                    Fallbacks.handOn(context, checkpoint);
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
                 }
             }
@@ -419,6 +420,7 @@ final class Leader implements RpcEndpoint.Handler {
     private boolean close(Checkpoint closing) {
         boolean open = state.isOpen(closing.epoch());
         if (open) {
+            Fallbacks.handOn(context, closing);
             decisions.decide(new ControlEvent.Closed(closing));
         }
         return open;

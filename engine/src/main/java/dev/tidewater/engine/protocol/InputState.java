@@ -79,7 +79,7 @@ public record InputState(
             @Field(3) long from,
             @Field(4) long until,
             @Field(5) long to) {
-        boolean liesBetween(Epoch predecessor, Epoch successor) {
+        public boolean liesBetween(Epoch predecessor, Epoch successor) {
             return predecessor.compareTo(firstEpoch) < 0 && successor.compareTo(firstEpoch) >= 0;
         }
 

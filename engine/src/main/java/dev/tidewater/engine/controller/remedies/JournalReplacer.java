@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.membership.ClosingTerms;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.UnpublishableOutputs;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
+import dev.tidewater.engine.controller.storage.Fallbacks;
 import dev.tidewater.engine.controller.storage.JournalWatch;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Term;
@@ -21,6 +22,7 @@ import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -108,24 +110,18 @@ public final class JournalReplacer {
 
     private Assessment assessGoingBack() {
         List<Checkpoint> fallbacks = new ArrayList<>();
-        for (Member member : watch.lostOwners()) {
-            for (EpochState tenure :
-                    state.tenuresOf(member.term()).filter(it -> !it.isClosed()).toList()) {
-                Optional<Checkpoint> fallback = state.fallbackOf(tenure.epoch());
-                if (fallback.isEmpty()) {
-                    return new Assessment.Refused(
-                            "range " + tenure.range() + " of " + member.id()
-                                    + " has no snapshot to go back to, as when it has just moved. Start a new job from a savepoint");
-                }
-                fallbacks.add(fallback.get());
-            }
-        }
-        for (EpochState tenure : watch.leftInTheJournal()) {
-            Optional<Checkpoint> fallback = state.fallbackOf(tenure.epoch());
+        List<EpochState> lost = Stream.concat(
+                        watch.lostOwners().stream()
+                                .flatMap(member -> state.tenuresOf(member.term()))
+                                .filter(it -> !it.isClosed()),
+                        watch.leftInTheJournal().stream())
+                .sorted(Comparator.comparing(EpochState::epoch))
+                .toList();
+        for (EpochState tenure : lost) {
+            Optional<Checkpoint> fallback = Fallbacks.find(state, tenure, lost::contains);
             if (fallback.isEmpty()) {
                 return new Assessment.Refused(
-                        "range " + tenure.range()
-                                + " has no snapshot to go back to, as when it had just moved. Start a new job from a savepoint");
+                        "range " + tenure.range() + " has no snapshot to go back to. Start a new job from a savepoint");
             }
             fallbacks.add(fallback.get());
         }

@@ -39,7 +39,12 @@ final class RecordSkipper {
     }
 
     void assess(Remedy.SkipRecord skip, Consumer<Assessment> then) {
-        if (!skip.allLate() || refusal(skip).isPresent()) {
+        Optional<String> refusal = refusal(skip);
+        if (refusal.isPresent()) {
+            then.accept(new Assessment.Refused(refusal.get()));
+            return;
+        }
+        if (!skip.allLate()) {
             then.accept(assess(skip, consequence(skip), () -> {}));
             return;
         }

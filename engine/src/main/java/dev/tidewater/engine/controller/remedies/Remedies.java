@@ -89,8 +89,8 @@ public final class Remedies {
                 .ifPresentOrElse(
                         then,
                         // An assessment may take a while, and a repeat of the request may overtake it.
-                        () -> assess(
-                                request,
+                        () -> Assessment.ask(
+                                answer -> assess(request, answer),
                                 assessment -> then.accept(
                                         earlierAnswer(request).orElseGet(() -> conclude(request, assessment)))));
     }

@@ -2,11 +2,15 @@ package dev.tidewater.engine.controller.storage;
 
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,6 +39,53 @@ public final class Fallbacks {
                 context.decisions().decide(new ControlEvent.FallbackMoved(offered));
             }
         }
+    }
+
+    /**
+     * An epoch has no fallback of its own until it has saved the spans that it began with. So it is given its predecessors', which the
+     * log is about to forget.
+     *
+     * @param first the checkpoint by which it is going to stand alone
+     */
+    public static void handOn(LeaderContext context, Checkpoint first) {
+        ControlState state = context.state();
+        EpochState tenure = state.tenure(first.epoch());
+        boolean hasOthersSpans =
+                first.spans().stream().anyMatch(span -> !span.epoch().equals(first.epoch()));
+        if (hasOthersSpans && !tenure.standsAlone() && state.fallbacks().size() < MOST_RANGES) {
+            find(state, tenure, _ -> false)
+                    .ifPresent(it -> context.decisions().decide(new ControlEvent.FallbackMoved(it)));
+        }
+    }
+
+    /** @param goesBack whether an open predecessor goes back too. Any other may yet close further on */
+    public static Optional<Checkpoint> find(ControlState state, EpochState tenure, Predicate<EpochState> goesBack) {
+        return tenure.closing()
+                .filter(closing -> closing.spans().isEmpty())
+                .or(() -> state.fallbackOf(tenure.epoch()))
+                .or(() -> tenure.standsAlone() ? Optional.empty() : inherit(state, tenure, goesBack));
+    }
+
+    private static Optional<Checkpoint> inherit(ControlState state, EpochState tenure, Predicate<EpochState> goesBack) {
+        List<Checkpoint> earlier = tenure.predecessors().stream()
+                .flatMap(epoch -> state.findTenure(epoch).stream())
+                .filter(before -> (before.isClosed() || goesBack.test(before)) && isPlainMove(state, before, tenure))
+                .flatMap(before -> find(state, before, goesBack).stream())
+                .toList();
+        return earlier.isEmpty() || earlier.size() < tenure.predecessors().size()
+                ? Optional.empty()
+                : Optional.of(state.layout().startOf(tenure.epoch(), tenure.range(), earlier));
+    }
+
+    /** Across a change of the graph, a reset or a growth, the events since the fallback would not be processed as they were. */
+    private static boolean isPlainMove(ControlState state, EpochState from, EpochState to) {
+        JobTopology layout = state.layout();
+        return !state.isOfFormerGraph(from.owner())
+                && layout.historyOf(from.epoch(), from.range())
+                        .growths()
+                        .equals(layout.historyOf(to.epoch(), to.range()).growths())
+                && layout.inputs().get(layout.stageOf(to.range().partition())).state().resets().stream()
+                        .noneMatch(reset -> reset.liesBetween(from.epoch(), to.epoch()));
     }
 
     private static Stream<String> runsOf(Checkpoint checkpoint) {

@@ -28,6 +28,14 @@ import org.slf4j.LoggerFactory;
 public final class JournalReplay {
     private static final Logger LOG = LoggerFactory.getLogger(JournalReplay.class);
 
+    /** Why the journal does not have a span. */
+    enum Gone {
+        /** As a rule nobody needs it any more. */
+        TRIMMED,
+        /** Kafka has lost some of its commits. */
+        LOST
+    }
+
     /** @param account is charged for the sections, and can make the pass wait */
     private record Want(
             Span span,
@@ -35,7 +43,7 @@ public final class JournalReplay {
             BooleanSupplier isWanted,
             List<byte[]> sections,
             Consumer<List<byte[]>> then,
-            Runnable ifGone) {
+            Consumer<Gone> ifGone) {
         void add(byte[] section) {
             sections.add(section);
             if (account != null) {
@@ -68,18 +76,18 @@ public final class JournalReplay {
         read(span, then, () -> {});
     }
 
-    /** The same, but it says if the span has been trimmed. */
+    /** The same, but it says if the span is gone. */
     public void read(Span span, Consumer<List<byte[]>> then, Runnable ifGone) {
-        read(span, null, () -> true, then, ifGone);
+        read(span, null, () -> true, then, _ -> ifGone.run());
     }
 
-    /** The same, within a budget. Once the account is closed or the span is not wanted, there may be no answer. It says if the span has been trimmed. */
+    /** The same, within a budget. Once the account is closed or the span is not wanted, there may be no answer. It says if the span is gone. */
     void read(
             Span span,
             SpanBudget.@Nullable Account account,
             BooleanSupplier isWanted,
             Consumer<List<byte[]>> then,
-            Runnable ifGone) {
+            Consumer<Gone> ifGone) {
         gathering
                 .computeIfAbsent(span.term(), term -> {
                     ports.loop().schedule(0, () -> scan(Objects.requireNonNull(gathering.remove(term))));
@@ -113,9 +121,16 @@ public final class JournalReplay {
             /** The scan cannot rest then, since the next one would lack the parts that this one has read. */
             private boolean isAmongParts;
 
+            private long position = first.seekOffset();
+            private boolean isConfirmingTheEnd;
+
             @Override
             public boolean onRecord(long offset, JournalRecord record) {
                 wants.removeIf(Want::isGivenUp);
+                if (commits.isBeyondAGap(record) || record.equals(new JournalRecord.Fence(first.term()))) {
+                    giveUp(wants);
+                    return false;
+                }
                 isAmongParts |= record instanceof JournalRecord.Part;
                 commits.accept(record).ifPresent(commit -> {
                     isAmongParts = false;
@@ -126,11 +141,33 @@ public final class JournalReplay {
 
             @Override
             public boolean onProgress(long nextOffset, long endOffset) {
-                if (isAmongParts || wants.stream().anyMatch(Want::mayGrow)) {
+                position = nextOffset;
+                if (nextOffset >= endOffset) {
+                    giveUpIfAtTheEnd();
+                }
+                if ((isAmongParts && !wants.isEmpty()) || wants.stream().anyMatch(Want::mayGrow)) {
                     return true;
                 }
                 goOn(wants, journal, nextOffset, this);
                 return false;
+            }
+
+            @Override
+            public void onTrouble(String detail) {
+                giveUpIfAtTheEnd();
+            }
+
+            /** Every span was committed before it was asked for, so it lies below any end that is confirmed now. */
+            private void giveUpIfAtTheEnd() {
+                if (!isConfirmingTheEnd && !wants.isEmpty()) {
+                    isConfirmingTheEnd = true;
+                    ports.log().confirmEnd(journal, result -> {
+                        isConfirmingTheEnd = false;
+                        if (result instanceof Result.Ok<Long>(Long end) && end <= position) {
+                            giveUp(wants);
+                        }
+                    });
+                }
             }
 
             @Override
@@ -139,13 +176,19 @@ public final class JournalReplay {
                 for (Want want : wants) {
                     if (want.span().equals(first)) {
                         LOG.info("Gave up reading {} from {}, which has been trimmed", first, journal);
-                        want.ifGone().run();
+                        want.ifGone().accept(Gone.TRIMMED);
                     } else {
                         read(want.span(), want.account(), want.isWanted(), want.then(), want.ifGone());
                     }
                 }
             }
         });
+    }
+
+    private static void giveUp(List<Want> wants) {
+        List<Want> lost = wants.stream().filter(want -> !want.isGivenUp()).toList();
+        wants.clear();
+        lost.forEach(want -> want.ifGone().accept(Gone.LOST));
     }
 
     /** Starts reading once the budget lets one of the spans grow. */

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
@@ -8,6 +9,9 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -201,7 +205,18 @@ public final class RangeState {
         return runs.bytesLeft();
     }
 
-    public Optional<String> problem() {
+    public Optional<Problem> problem(Range range) {
+        return Optional.ofNullable(spanCopy)
+                .flatMap(SpanCopy::lost)
+                .map(span -> KafkaProblem.JOURNAL_CHECKPOINT_LOST.of(
+                        range,
+                        "the last writes of its earlier owner were only in partition " + span.journal()
+                                + " of the journal, which has lost its tail. To go back to its last snapshot, delete the journal topic, then kill the worker that has this range,"
+                                + " create the topic again, and run 'tidewater replace-journal --go-back'"))
+                .or(() -> describeStoreTrouble().map(why -> StoreProblem.STATE_UNAVAILABLE.of(range, why)));
+    }
+
+    private Optional<String> describeStoreTrouble() {
         return readBackoff
                 .problem()
                 .map(why -> "cannot read state: " + why)

@@ -8,11 +8,13 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -38,6 +40,8 @@ final class SpanCopy {
     /** One span of each of a term's epochs is seldom more than twice snapshot-journal-bytes in all. */
     private static final int TERMS_AT_ONCE = 4;
 
+    private static final Duration LOST_SPAN_INTERVAL = Duration.ofSeconds(10);
+
     private final TermContext facilities;
     private final PreviousOwners sources;
     private final Consumer<List<LsmMaintenance.Inherited>> then;
@@ -53,7 +57,12 @@ final class SpanCopy {
     private final boolean piled;
 
     private SpanBudget.Account account;
+    private Optional<Span> lost = Optional.empty();
+
+    /** The spans from the first up to this one are on their way. */
     private int begun;
+
+    private int first;
 
     private boolean replayed;
     private boolean complete;
@@ -113,6 +122,11 @@ final class SpanCopy {
         account.freeze();
     }
 
+    /** One that Kafka has lost, and that its writer can no longer give. */
+    Optional<Span> lost() {
+        return lost;
+    }
+
     /** Says that a read is waiting for the spans. */
     void onNeeded() {
         if (!isNeeded) {
@@ -131,6 +145,7 @@ final class SpanCopy {
 
     /** The spans have left memory, or are no longer wanted. */
     void release() {
+        lost = Optional.empty();
         arrived.clear();
         inMemory.clear();
         account.close();
@@ -150,7 +165,7 @@ final class SpanCopy {
     }
 
     private void bringNext() {
-        int first = begun;
+        first = begun;
         Set<Term> terms = new HashSet<>();
         while (begun < spans.size()
                 && (terms.size() < TERMS_AT_ONCE
@@ -161,6 +176,34 @@ final class SpanCopy {
         IntStream.range(first, begun).mapToObj(Transfer::new).forEach(awaited::add);
         inMemory.addAll(awaited);
         List.copyOf(awaited).forEach(Transfer::start);
+    }
+
+    /** Another election can bring a lost span back. Until then this holds no memory, which other ranges may be waiting for. */
+    private void lookAgainLater() {
+        facilities
+                .ports()
+                .loop()
+                .schedule(
+                        LOST_SPAN_INTERVAL,
+                        () -> lost.ifPresent(
+                                span -> facilities.replay().read(span, _ -> beginAgain(), this::lookAgainLater)));
+    }
+
+    private void beginAgain() {
+        if (lost.isPresent()) {
+            awaited.clear();
+            begun = first;
+            bringNextOnANewAccount();
+        }
+    }
+
+    private void bringNextOnANewAccount() {
+        release();
+        account = facilities.spans().open();
+        if (frozen) {
+            account.freeze();
+        }
+        bringNext();
     }
 
     /** After going back, one epoch can have left any number of spans. */
@@ -181,12 +224,7 @@ final class SpanCopy {
         } else {
             saver.save(List.copyOf(arrived.values()), () -> {
                 if (account.isOpen()) {
-                    release();
-                    account = facilities.spans().open();
-                    if (frozen) {
-                        account.freeze();
-                    }
-                    bringNext();
+                    bringNextOnANewAccount();
                 }
             });
         }
@@ -278,7 +316,7 @@ final class SpanCopy {
                 readsJournal = true;
                 facilities.ports().witness().saw(CoverageMark.SPAN_READ_FROM_JOURNAL);
                 facilities.tally().twinReads++;
-                facilities.replay().read(span, account, this::isAwaited, this::onReplayed, this::onTrimmed);
+                facilities.replay().read(span, account, this::isAwaited, this::onReplayed, this::onGone);
             }
         }
 
@@ -287,11 +325,15 @@ final class SpanCopy {
             arrive(sections);
         }
 
-        private void onTrimmed() {
+        private void onGone(JournalReplay.Gone why) {
             if (hasSource) {
                 readsJournal = false;
             } else {
                 release();
+                if (why == JournalReplay.Gone.LOST) {
+                    lost = Optional.of(span);
+                    lookAgainLater();
+                }
             }
         }
 

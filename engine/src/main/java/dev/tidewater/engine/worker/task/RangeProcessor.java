@@ -17,7 +17,6 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
-import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
@@ -426,7 +425,7 @@ public final class RangeProcessor {
                 blockage.problem()
                         .or(outputSchemas::problem)
                         .or(input::problem)
-                        .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
+                        .or(() -> state.problem(sealed.range()))
                         .or(() -> looping.map(LoopingCall::problem))
                         .or(this::joinProblem),
                 blockage.site().or(input::questioned).or(() -> looping.map(LoopingCall::site)),
