@@ -18,7 +18,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,7 +56,7 @@ class StartAmongTransactionsIT {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void itBeginsWhereAReaderOfCommittedRecordsWould(boolean byTime) throws Exception {
-        try (var producer = transactionalProducer();
+        try (var producer = transactionalProducer("sender");
                 TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             for (int hour = 1; hour <= 3; hour++) {
                 producer.beginTransaction();
@@ -76,20 +75,29 @@ class StartAmongTransactionsIT {
         }
     }
 
-    @Test
-    void aTimeThatLiesBeyondAnOpenTransactionIsFoundOnceThatEnds() throws Exception {
-        try (var producer = transactionalProducer();
+    /** Kafka's own answer is the record itself, or else an aborted one, and only then must the job wait. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTimeIsFoundBeyondAnOpenTransaction(boolean afterAnAbortedRecord) throws Exception {
+        try (var producer = transactionalProducer("sender");
+                var other = transactionalProducer("other");
                 var plain = kafka.producer(Map.of());
                 TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             producer.beginTransaction();
             send(producer, 1);
+            if (afterAnAbortedRecord) {
+                other.beginTransaction();
+                send(other, 4);
+                other.abortTransaction();
+            }
             send(plain, 2);
             send(plain, 3);
 
             Run up = start(cluster, timeOf(3));
+            String awaited = afterAnAbortedRecord ? "is still open" : "Plan 1";
             await().atMost(Run.PATIENCE)
                     .ignoreExceptions()
-                    .untilAsserted(() -> assertThat(controllersLog()).containsAnyOf("is still open", "Plan 1"));
+                    .untilAsserted(() -> assertThat(controllersLog()).containsAnyOf(awaited, "Plan 1"));
             producer.commitTransaction();
             up.succeeds();
 
@@ -102,8 +110,8 @@ class StartAmongTransactionsIT {
         return Files.readString(directory.resolve("cluster/logs/c1.log"));
     }
 
-    private KafkaProducer<byte[], byte[]> transactionalProducer() {
-        var producer = kafka.producer(Map.of("transactional.id", "sender", "transaction.timeout.ms", 600_000));
+    private KafkaProducer<byte[], byte[]> transactionalProducer(String id) {
+        var producer = kafka.producer(Map.of("transactional.id", id, "transaction.timeout.ms", 600_000));
         producer.initTransactions();
         return producer;
     }

@@ -225,6 +225,13 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void isPlainRecord(Partition partition, long offset, Consumer<Result<Boolean>> then) {
+        Consumer<Result<Boolean>> answer = routes.watching(io.onLoop(then));
+        io.submit(() -> routes.find(
+                partition, Answers.onOk(answer, leader -> PlainRecordCheck.run(connections, leader, offset, answer))));
+    }
+
+    @Override
     public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
         io.submit(() -> offsets.findFirstSince(partition, millis, io.onLoop(then)));
     }

@@ -48,15 +48,24 @@ final class ReceiptCheck {
 
     static void findBatch(
             Connections connections, Leader leader, long end, Consumer<Result<Optional<Receipt.Batch>>> then) {
+        fetchBatchAt(
+                connections,
+                leader,
+                Math.max(0, end - 1),
+                Answers.onOk(then, share -> then.accept(batchEndingAt(end, leader, share))));
+    }
+
+    static void fetchBatchAt(
+            Connections connections, Leader leader, long offset, Consumer<Result<PartitionData>> then) {
         Fetch fetch = new Fetch();
-        fetch.add(leader, Math.max(0, end - 1), FETCH_BYTES);
+        fetch.add(leader, offset, FETCH_BYTES);
         fetch.send(
                 connections,
                 leader.broker(),
                 Lane.READ,
                 IsolationLevel.READ_UNCOMMITTED,
                 0,
-                Answers.onOk(then, response -> then.accept(batchEndingAt(end, leader, Fetch.share(leader, response)))));
+                result -> then.accept(result.map(response -> Fetch.share(leader, response))));
     }
 
     private static Result<Optional<Receipt.Batch>> batchEndingAt(long end, Leader leader, PartitionData share) {
@@ -122,18 +131,14 @@ final class ReceiptCheck {
     }
 
     private void fetchBatch() {
-        Fetch fetch = new Fetch();
-        fetch.add(leader, receipt.end().offset() - 1, FETCH_BYTES);
-        fetch.send(
+        fetchBatchAt(
                 connections,
-                leader.broker(),
-                Lane.READ,
-                IsolationLevel.READ_UNCOMMITTED,
-                0,
+                leader,
+                receipt.end().offset() - 1,
                 Answers.onOk(
                         then,
-                        response -> Answers.<Boolean, Boolean>onOk(then, this::answer)
-                                .accept(compare(Fetch.share(leader, response)))));
+                        share -> Answers.<Boolean, Boolean>onOk(then, this::answer)
+                                .accept(compare(share))));
     }
 
     private Result<Boolean> compare(PartitionData share) {

@@ -61,4 +61,7 @@ public interface InputLog {
      * keeps no stamps, no record is ever older. Kafka also counts aborted records and the markers of transactions.
      */
     void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then);
+
+    /** Whether the record at an offset is known to belong to no transaction, so that readers get it however those before it end. */
+    void isPlainRecord(Partition partition, long offset, Consumer<Result<Boolean>> then);
 }

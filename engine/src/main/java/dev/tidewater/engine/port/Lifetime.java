@@ -257,6 +257,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void isPlainRecord(Partition partition, long offset, Consumer<Result<Boolean>> then) {
+            outer.log().isPlainRecord(partition, offset, whileAlive(then));
+        }
+
+        @Override
         public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
             outer.log().findFirstSince(partition, millis, whileAlive(then));
         }

@@ -32,12 +32,22 @@ record FirstRecordSince(Log log, long millis) {
             if (offset < stable) {
                 read(partition, offset, end, then);
             } else {
-                then.accept(Result.failed(
-                        Result.Fault.UNAVAILABLE,
-                        "a sender's transaction at offset %d of %s is still open, and hides the first record of the --start time. The job starts when that commits or times out"
-                                .formatted(stable, partition)));
+                peek(partition, offset, stable, then);
             }
         }));
+    }
+
+    /** Such an offset is Kafka's own answer, since a read ends at an open transaction's first record. So its time is late enough. */
+    private void peek(Partition partition, long offset, long stable, Consumer<Result<Long>> then) {
+        String hidden = "a sender's transaction at offset " + stable + " of " + partition
+                + " is still open, and hides the first record of the --start time. The job starts when that commits or times out";
+        log.isPlainRecord(
+                partition,
+                offset,
+                onOk(
+                        then,
+                        isPlain -> then.accept(
+                                isPlain ? Result.ok(offset) : Result.failed(Result.Fault.UNAVAILABLE, hidden))));
     }
 
     private void read(Partition partition, long offset, long end, Consumer<Result<Long>> then) {
