@@ -63,9 +63,6 @@ public enum Feature {
     /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
     SCATTERED_NAMES(1),
 
-    /** A grant may ask an old owner to work on until its turn. An older build releases at once, which is as right. */
-    MOVES_IN_TURNS(1),
-
     /** A segment of an SST file has a filter of its map entries. */
     ENTRY_FILTERS(1),
 

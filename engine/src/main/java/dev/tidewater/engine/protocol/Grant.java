@@ -15,7 +15,6 @@ import java.util.Optional;
  * @param sources earlier owners of its keys that still have their copies, newest first
  * @param successors who waits for its release; empty while it is current
  * @param closed whether the control log has its closing checkpoint, so that it is kept only as a source
- * @param turnInMillis how much longer its partition's old epochs are to work on, so that new owners get their ranges one after another
  */
 public record Grant(
         @Field(1) Epoch epoch,
@@ -24,20 +23,7 @@ public record Grant(
         @Field(4) long offsetHint,
         @Field(5) List<Source> sources,
         @Field(6) List<Successor> successors,
-        @Field(7) boolean closed,
-        @Field(value = 800, optional = true) long turnInMillis) {
-
-    /** One that has no turn to wait for. */
-    public Grant(
-            Epoch epoch,
-            Range range,
-            List<Predecessor> predecessors,
-            long offsetHint,
-            List<Source> sources,
-            List<Successor> successors,
-            boolean closed) {
-        this(epoch, range, predecessors, offsetHint, sources, successors, closed, 0);
-    }
+        @Field(7) boolean closed) {
 
     /** An epoch that must close first. */
     public record Predecessor(

@@ -123,11 +123,6 @@ public record Settings(
         return Duration.ofMillis(Math.min(2 * failureTimeout.toMillis(), 3000));
     }
 
-    /** The least rate at which a new owner gets its keys' briefs. */
-    public long briefBytesPerSecond() {
-        return transferBytesPerSecond > 0 ? transferBytesPerSecond : 14 << 20;
-    }
-
     public Duration heartbeatInterval() {
         return failureTimeout.dividedBy(6);
     }

@@ -60,7 +60,7 @@ final class LedgerSimulation extends Simulation {
         OUTPUT_IDS,
         MAINTENANCE,
         PARTS,
-        TURNS,
+        SLOW_COPIES,
         WORKING_SETS
     }
 
@@ -106,8 +106,8 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.PARTS);
     }
 
-    static LedgerSimulation ofTurns(long seed) {
-        return new LedgerSimulation(seed, Story.TURNS);
+    static LedgerSimulation ofSlowCopies(long seed) {
+        return new LedgerSimulation(seed, Story.SLOW_COPIES);
     }
 
     static LedgerSimulation ofMaintenance(long seed) {
@@ -124,7 +124,7 @@ final class LedgerSimulation extends Simulation {
                 seed,
                 switch (story) {
                     case WORKING_SETS -> Scenario::drawWithWorkingSets;
-                    case TURNS -> Scenario::drawWithTurns;
+                    case SLOW_COPIES -> Scenario::drawWithSlowCopies;
                     default -> Scenario::draw;
                 });
         this.story = story;
@@ -157,7 +157,7 @@ final class LedgerSimulation extends Simulation {
             case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
             case MAINTENANCE -> playOnlyMaintenance();
             case PARTS -> playInParts();
-            case TURNS -> playInTurns();
+            case SLOW_COPIES -> playOnlyAStorm();
             case STALLS -> playOnlyStalls();
             case WORKING_SETS -> playOnlyFailovers();
         }
@@ -208,7 +208,7 @@ final class LedgerSimulation extends Simulation {
         blackout();
     }
 
-    private void playInTurns() {
+    private void playOnlyAStorm() {
         storm(scenario.stormNanos());
         calm();
     }
@@ -301,8 +301,7 @@ final class LedgerSimulation extends Simulation {
         readers.start();
         nemesis.start();
         twins.start();
-        // A copy that is held to less than the job writes does stall ranges, until their inherited spans have come.
-        health.start(scenario.faults().isEmpty() && scenario.settings().transferBytesPerSecond() == 0);
+        health.start(scenario.faults().isEmpty());
         timeline().runFor(nanos);
     }
 

@@ -21,8 +21,8 @@ enum SimulatedJob {
     WHOLE_RECORDS(MirrorSimulation::new),
     /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */
     WORKING_SETS(LedgerSimulation::ofWorkingSets),
-    /** The ledger is rescaled often, and old owners work on for seconds until their turn to hand over. */
-    TURNS(LedgerSimulation::ofTurns),
+    /** The ledger is rescaled often, and its state is copied at a slow fixed rate. */
+    SLOW_COPIES(LedgerSimulation::ofSlowCopies),
 
     /** Windows are chained in one stage, and their records are combined on the way to others. */
     ROLLUPS(RollupSimulation::new),

@@ -8,7 +8,6 @@ import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
-import dev.tidewater.verify.sim.world.MoveSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
@@ -76,11 +75,10 @@ class SimulationTest {
     }
 
     @Test
-    void ownersThatWorkOnUntilTheirTurnsKeepEveryPromise() {
-        Campaign campaign = Campaign.run(SimulatedJob.TURNS, 1, 40, CORES, _ -> {});
+    void rescalesWithSlowCopiesKeepEveryPromise() {
+        Campaign campaign = Campaign.run(SimulatedJob.SLOW_COPIES, 1, 40, CORES, _ -> {});
 
         assertThat(campaign.failures()).isEmpty();
-        assertThat(campaign.coverage().count(MoveSituation.TURN_AWAITED)).isGreaterThan(5);
     }
 
     @Test

@@ -61,7 +61,6 @@ public final class Assignments {
 
     /** Notes whom an event concerns, before it is applied. */
     public void onEvent(ControlEvent event) {
-        roster.turns().onEvent(event).forEach(partition -> changed(Range.whole(partition)));
         switch (event) {
             case ControlEvent.Admitted admitted -> {
                 roster.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
@@ -334,8 +333,7 @@ public final class Assignments {
                         .map(epoch -> new Grant.Successor(
                                 epoch, state.findTenure(epoch).flatMap(this::addressOf)))
                         .toList(),
-                tenure.isClosed(),
-                roster.turns().millisUntilTurnOf(tenure.range()));
+                tenure.isClosed());
     }
 
     private Optional<Address> addressOf(EpochState tenure) {

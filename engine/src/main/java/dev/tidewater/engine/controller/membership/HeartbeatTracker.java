@@ -106,7 +106,6 @@ public final class HeartbeatTracker {
     private final LeaderContext context;
     private final StandbyRoster overheard;
     private final Reachability inputs;
-    private final MoveTurns turns;
     private final Map<Term, Presence> presences = new HashMap<>();
 
     public HeartbeatTracker(LeaderContext context, StandbyRoster overheard) {
@@ -116,11 +115,6 @@ public final class HeartbeatTracker {
                 context.ports().loop(),
                 context.settings().failureTimeout(),
                 context.ports().log()::estimateExtent);
-        this.turns = new MoveTurns(context, this);
-    }
-
-    public MoveTurns turns() {
-        return turns;
     }
 
     Presence of(Term term) {

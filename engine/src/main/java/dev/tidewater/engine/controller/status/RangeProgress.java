@@ -14,7 +14,6 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -172,15 +171,6 @@ final class RangeProgress {
             }
         } else {
             closingOffset(tenure).ifPresent(offset -> track.offset = offset);
-            Optional<RangeStatus> earlier = roster.turns().workingFor(tenure).stream()
-                    .flatMap(it -> roster.statusOf(it).stream())
-                    .min(Comparator.comparingLong(RangeStatus::offset));
-            if (earlier.isPresent()) {
-                track.offset = earlier.get().offset();
-                track.end = track.offset + Math.max(0, earlier.get().lag());
-                track.wellNanos = now;
-                track.clearNanos = now;
-            }
         }
         long lag = isTruncated(tenure) ? RangeStatus.UNKNOWN : lagOf(tenure, track);
         if (lag == 0) {

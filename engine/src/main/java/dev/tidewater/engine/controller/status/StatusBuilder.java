@@ -140,31 +140,20 @@ public final class StatusBuilder {
                         state.plan().number(),
                         state.layout().ids().ofStage(stage),
                         IntStream.range(0, partitions)
-                                .boxed()
-                                .flatMap(index -> state.currentIn(
-                                        Range.whole(state.layout().partitionOf(stage, index))))
-                                .flatMap(this::routeTo)
+                                .mapToObj(index -> ownersOf(state.layout().partitionOf(stage, index)))
+                                .flatMap(List::stream)
                                 .toList()));
         return new Response.Owners(state.layout().instance(), partitioner.name(), partitions, ownersOf(partition), all);
     }
 
-    /** Until a move's turn has come, it is the old owner that answers reads. */
     private List<Grant.Source> ownersOf(int partition) {
         return state.currentIn(Range.whole(partition))
-                .flatMap(tenure -> {
-                    List<EpochState> earlier = roster.turns().workingFor(tenure);
-                    return earlier.isEmpty() ? Stream.of(tenure) : earlier.stream();
-                })
-                .flatMap(this::routeTo)
-                .distinct()
+                .filter(tenure -> roster.isAlive(tenure.owner()))
+                .map(tenure -> new Grant.Source(
+                        tenure.epoch(),
+                        tenure.range(),
+                        state.member(tenure.owner()).address()))
                 .toList();
-    }
-
-    private Stream<Grant.Source> routeTo(EpochState tenure) {
-        return Stream.of(tenure.owner())
-                .filter(roster::isAlive)
-                .map(owner -> new Grant.Source(
-                        tenure.epoch(), tenure.range(), state.member(owner).address()));
     }
 
     public JobStatus status() {

@@ -20,6 +20,7 @@ import java.time.Duration;
 final class TransferRate {
     private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
+    private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
 
     /**
      * A miss at the store takes as much processor time as the download of this much, and only the copy ends such misses. So the copy
@@ -75,7 +76,7 @@ final class TransferRate {
     /** Slowing the keys' briefs saves nothing: each would come by a miss instead, at several times the price. */
     double bytesPerSecondOf(CopyRank rank) {
         boolean isExempt = rank.kind() == CopyRank.Kind.WORKING_SET && settings.transferBytesPerSecond() == 0;
-        return isExempt ? Math.max(bytesPerSecond, (double) settings.briefBytesPerSecond()) : bytesPerSecond;
+        return isExempt ? Math.max(bytesPerSecond, LEAST_BRIEF_BYTES_PER_SECOND) : bytesPerSecond;
     }
 
     boolean hasTimeToSpare() {

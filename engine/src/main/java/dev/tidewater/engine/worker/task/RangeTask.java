@@ -27,7 +27,6 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * WAITING   → OPEN       every predecessor is closed
- * OPEN      → RELEASING  the grant names successors, and its turn has come; it processes nothing more
+ * OPEN      → RELEASING  the grant names successors; it processes nothing more
  * RELEASING → RELEASED   its keys have no request open, and its last checkpoint is sealed in a commit
  * RELEASED  → CLOSED     that commit counts; successors are told, and which of its outputs are still pending
  * </pre>
@@ -70,10 +69,7 @@ public final class RangeTask implements Participant {
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
-
-    /** When it was granted, or its turn was to come. */
-    private final long dueNanos;
-
+    private final long grantedNanos;
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
@@ -86,7 +82,6 @@ public final class RangeTask implements Participant {
     private List<Ancestor> ancestors = List.of();
 
     private boolean reportedLanded;
-    private boolean awaitsTurn;
     private boolean requestsHaveEnded;
     private boolean leavesRequestsOpen;
 
@@ -98,8 +93,7 @@ public final class RangeTask implements Participant {
         this.frozenCopies = frozenCopies;
         this.workshop = workshop;
         this.grant = grant;
-        long grantedNanos = workshop.facilities().ports().loop().nanos();
-        this.dueNanos = grantedNanos + Duration.ofMillis(grant.turnInMillis()).toNanos();
+        this.grantedNanos = workshop.facilities().ports().loop().nanos();
         this.turn = new TaskPriority(grantedNanos);
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
@@ -181,10 +175,10 @@ public final class RangeTask implements Participant {
         return timestamp < 0 ? 0 : Math.max(0, nowMillis - timestamp);
     }
 
-    /** How long this term has kept the range's oldest event waiting for a commit. Before it begins, that is since its turn came. */
+    /** How long this term has kept the range's oldest event waiting for a commit. Before it begins, that is since its grant. */
     public long waitedNanos(long nowNanos) {
         return switch (phase) {
-            case WAITING -> Math.max(0, nowNanos - dueNanos);
+            case WAITING -> nowNanos - grantedNanos;
             case OPEN ->
                 Math.max(processor().oldestEventNanos(nowNanos), processor().unreadNanos(nowNanos));
             case RELEASING, RELEASED, CLOSED -> 0;
@@ -441,14 +435,8 @@ public final class RangeTask implements Participant {
     }
 
     private void releaseIfSucceeded() {
-        if (grant.successors().isEmpty()) {
-            return;
-        }
-        if (grant.turnInMillis() == 0) {
+        if (!grant.successors().isEmpty()) {
             release();
-        } else if (phase == Phase.OPEN && !awaitsTurn) {
-            awaitsTurn = true;
-            workshop.facilities().ports().loop().schedule(Duration.ofMillis(grant.turnInMillis()), this::release);
         }
     }
 

@@ -22,7 +22,6 @@ import dev.tidewater.verify.sim.jobs.Lookups;
 import dev.tidewater.verify.sim.jobs.Lookups.Answer;
 import dev.tidewater.verify.sim.jobs.Lookups.Request;
 import dev.tidewater.verify.sim.world.Coverage;
-import dev.tidewater.verify.sim.world.MoveSituation;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Violation;
 import java.time.Duration;
@@ -139,14 +138,9 @@ public final class RequestChecker {
         }
 
         private void checkOwner(Request request) {
-            if (grantsFor(request).noneMatch(grant -> grant.successors().isEmpty() || awaitsItsTurn(grant))) {
+            if (grantsFor(request).noneMatch(grant -> grant.successors().isEmpty())) {
                 throw new Violation("P16", host + " made " + request + " after it was told to release that key");
             }
-        }
-
-        /** One that never takes its turn is for {@link ProgressChecker} to find. */
-        private boolean awaitsItsTurn(Grant grant) {
-            return grant.turnInMillis() > 0 && !released.contains(grant.epoch());
         }
 
         /** That a key's epochs rise from owner to owner is for {@link OwnershipChecker} to judge. */
@@ -188,15 +182,11 @@ public final class RequestChecker {
                     inFlight = new HashMap<>();
                     assignments.clear();
                 }
-                case Message.Assignment assignment -> {
-                    if (assignment.grants().stream().anyMatch(grant -> grant.turnInMillis() > 0)) {
-                        coverage.reached(MoveSituation.TURN_AWAITED);
-                    }
+                case Message.Assignment assignment ->
                     assignments.merge(
                             assignment.admission().term(),
                             assignment,
                             (known, news) -> news.version() > known.version() ? news : known);
-                }
                 case Message.Handover handover -> onReleased(handover.closing());
                 case Message.Heartbeat heartbeat ->
                     heartbeat.report().released().forEach(this::onReleased);

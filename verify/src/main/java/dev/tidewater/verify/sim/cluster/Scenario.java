@@ -89,8 +89,8 @@ public record Scenario(
                 oddity >= 8);
     }
 
-    /** Rescales are frequent, and copies so slow that even these small ranges change hands in long turns. */
-    public static Scenario drawWithTurns(Dice dice) {
+    /** Rescales are frequent, and copies so slow that even these small ranges take seconds to land. */
+    public static Scenario drawWithSlowCopies(Dice dice) {
         return draw(dice, () -> dice.between(4, 8), dice.spread(2_000, 20_000), List.of(Order.RESCALE, Order.FLAP));
     }
 

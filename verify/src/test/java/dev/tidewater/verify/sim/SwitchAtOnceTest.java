@@ -9,7 +9,6 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Wiretap;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -19,11 +18,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A worker gives four of its eight partitions to a new one. Copies are so slow that each turn is as long as it may be. */
-class MovesInTurnsTest extends StagedFleet {
+/** A worker gives four of its eight partitions to a new one. Their state takes many seconds to copy. */
+class SwitchAtOnceTest extends StagedFleet {
     private final Set<Epoch> handedOver = new HashSet<>();
 
-    MovesInTurnsTest() {
+    SwitchAtOnceTest() {
         super(8, Sizes.transferring(100, 64, Settings.DEFAULTS));
     }
 
@@ -45,21 +44,19 @@ class MovesInTurnsTest extends StagedFleet {
     }
 
     @Test
-    void rangesChangeHandsOneAfterAnotherWithinThreeSeconds() {
+    void allRangesChangeHandsAtOnce() {
         growByOne();
-        List<Integer> counts = new ArrayList<>();
-        for (int look = 0; look < 30; look++) {
-            world.timeline().runFor(100 * MILLIS);
-            counts.add(handedOver.size());
-        }
+        world.timeline().runFor(100 * MILLIS);
 
-        assertThat(counts.stream().distinct()).containsExactly(1, 2, 3, 4);
+        assertThat(handedOver).hasSize(4);
+        assertThat(status().plan().movingRanges()).isPositive();
+        pass(3);
         assertThat(takeLongestWaitMillis()).isLessThan(300);
         assertThat(problems()).isEmpty();
     }
 
     @Test
-    void readsDoNotWaitForATurn() {
+    void readsDoNotWaitForTheCopy() {
         growByOne();
         List<Result<?>> answers = new ArrayList<>();
         for (int key = 0; key < scenario.keys(); key++) {
@@ -67,30 +64,12 @@ class MovesInTurnsTest extends StagedFleet {
         }
         world.timeline().runFor(300 * MILLIS);
 
-        assertThat(handedOver).hasSizeLessThan(4);
+        assertThat(status().plan().movingRanges()).isPositive();
         assertThat(answers).hasSize(scenario.keys()).allMatch(Result.Ok.class::isInstance);
     }
 
     @Test
-    void turnsComeWithNoController() {
-        growByOne();
-        cluster.controllers().forEach(Machine::kill);
-        pass(3);
-
-        assertThat(handedOver).hasSize(4);
-    }
-
-    @Test
-    void aSavepointCallsTheTurnsOff() {
-        growByOne();
-        operator.client().save("now", _ -> {});
-        world.timeline().runFor(500 * MILLIS);
-
-        assertThat(handedOver).hasSize(4);
-    }
-
-    @Test
-    void anOrderThatOvertakesTheTurnsDelaysNothing() {
+    void anOrderThatOvertakesTheCopyDelaysNothing() {
         growByOne();
         order(new Command.Rescale(1));
         pass(4);
