@@ -83,7 +83,6 @@ class ManyReturnsTest extends StagedFleet {
         atFirst = owners();
         Machine source = activeWorkers().stream()
                 .filter(worker -> partitionsMovedSince(beforeTheGrow).containsKey(worker.workerId()))
-                .filter(worker -> !hasGained(worker, beforeTheGrow))
                 .findFirst()
                 .orElseThrow();
         source.kill();
@@ -155,16 +154,6 @@ class ManyReturnsTest extends StagedFleet {
                                 && !owned.getKey()
                                         .equals(Range.whole(owned.getKey().partition()))))
                 .toList();
-    }
-
-    /** A grow may also shift keys between old workers. Those are not on their new owner's disk yet, so that is not their home. */
-    private boolean hasGained(Machine worker, Map<Range, String> earlier) {
-        String id = worker.workerId();
-        return atFirst.entrySet().stream()
-                .filter(now -> now.getValue().equals(id))
-                .anyMatch(now -> earlier.entrySet().stream()
-                        .anyMatch(was -> was.getKey().overlaps(now.getKey())
-                                && !was.getValue().equals(id)));
     }
 
     private void assertAllAreHome() {

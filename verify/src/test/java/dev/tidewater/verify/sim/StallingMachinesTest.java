@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A machine that keeps falling silent is kept from work. One that restarts, or falls silent with many others, is not. */
 class StallingMachinesTest extends StagedFleet {
@@ -102,10 +104,11 @@ class StallingMachinesTest extends StagedFleet {
         assertEveryEventIsAnswered();
     }
 
-    @Test
-    void theTermsOfARestartedFleetAreNotWaitedForLikeThoseOfAStalledOne() {
-        // Most are fenced for their closed connections, and over sixteen must be left to fall silent.
-        startUnderLoad(112, 0);
+    /** Most are fenced for their closed connections. Of 112, over sixteen are left to fall silent. */
+    @ParameterizedTest
+    @ValueSource(ints = {64, 112})
+    void theTermsOfARestartedFleetAreNotWaitedForLikeThoseOfAStalledOne(int workers) {
+        startUnderLoad(workers, 0);
         List<Machine> all = cluster.machines();
         all.forEach(Machine::kill);
         pass(1);
