@@ -15,7 +15,6 @@ import dev.tidewater.verify.sim.check.TwinChecker;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.clients.Saver;
 import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.faults.Nemesis;
 import dev.tidewater.verify.sim.world.SaveSituation;
@@ -163,12 +162,7 @@ final class SaveAndRestore {
         }
         LOG.info("the job is destroyed, all but {}", kept);
         life.twins.stop();
-        cluster.machines().forEach(Machine::losePower);
-        world.timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
-        cluster.machines().forEach(machine -> machine.disk().wipe());
-        cluster.kafka().empty(Cluster.TOPICS.control());
-        cluster.kafka().empty(Cluster.TOPICS.journal());
-        cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
+        cluster.destroyJob();
         for (Savepoint other : complete) {
             if (!other.equals(kept)) {
                 saver.delete(other.id()).ifPresent(why -> {

@@ -52,6 +52,8 @@ enum SimulatedJob {
     GROWING_JOINS(seed -> new JoinSimulation(seed, JoinSimulation.Twist.GROWTH)),
     /** Upgrades add and drop stages, timers, an input and outputs. */
     GRAPHS(GraphSimulation::new),
+    /** A random chain of operators runs undisturbed, and again through backlogs, growths, changes of its graph and restores. */
+    TWINS(TwinsSimulation::new),
 
     /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
     TABLES(TableSimulation::new),

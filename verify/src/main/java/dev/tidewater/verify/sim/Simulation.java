@@ -18,10 +18,14 @@ abstract class Simulation {
     }
 
     Simulation(long seed, Function<Dice, Scenario> draw) {
+        this(seed, draw, LevelChange.ofSeed(seed));
+    }
+
+    Simulation(long seed, Function<Dice, Scenario> draw, LevelChange levelChange) {
         Dice dice = new Dice(seed).fork();
         this.seed = seed;
         this.scenario = draw.apply(dice.fork());
-        this.world = World.create(dice, LevelChange.ofSeed(seed));
+        this.world = World.create(dice, levelChange);
     }
 
     /** Throws a {@code Violation} if a promise is broken. */

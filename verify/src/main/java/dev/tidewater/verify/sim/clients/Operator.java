@@ -106,7 +106,7 @@ public final class Operator {
         });
     }
 
-    private void give(Order order) {
+    public void give(Order order) {
         switch (order) {
             case RESCALE -> rescale(dice.between(1, 6));
             case RESCALE_AHEAD_OF_WORKERS -> {

@@ -374,6 +374,16 @@ public final class Cluster {
         return levels.startedAtLatest();
     }
 
+    /** Stops every machine, and leaves nothing of the job but its savepoints and its results. */
+    public void destroyJob() {
+        machines().forEach(Machine::losePower);
+        world.timeline().runFor(2 * World.LONGEST_DELAY_NANOS);
+        machines().forEach(machine -> machine.disk().wipe());
+        kafka.empty(TOPICS.control());
+        kafka.empty(TOPICS.journal());
+        store.names().removeIf(name -> !name.startsWith("savepoint."));
+    }
+
     /** Boots every machine as part of a new job. */
     public void startFrom(Origin newOrigin) {
         origin = Optional.of(newOrigin);

@@ -1,0 +1,22 @@
+package dev.tidewater.verify.sim.twins;
+
+/** What happens to only one of the twins. None of it may change an answer. */
+public enum Disturbance {
+    /** The job is created when its topics have records already. */
+    LATE_CREATION,
+    /** The job exists for a while before it has workers. */
+    LATE_WORKERS,
+    /** Every worker is down for a while. */
+    BACKLOG,
+    /** One input, or one topic between stages, cannot be read for a while. */
+    BACKLOG_OF_ONE_TOPIC,
+    RESTART,
+    MOVE,
+    /** The cleaner passes over the tables' partitions that the job has read. */
+    COMPACTION,
+    /** Retention deletes what the job has read of its streams. */
+    EXPIRY,
+    GROWTH,
+    GRAPH_CHANGE,
+    RESTORE
+}
