@@ -1,19 +1,20 @@
-# KN9. A new job can miss that its table has grown
+# KN9. A new job could miss that its table had grown
 
-**Open.** A new job misses that a table's topic has gained partitions if no key of its first partition has moved, and the keys that have moved lie behind 100,000 records of a few others. It then takes their rows for misplaced.
+**Fixed.** A new job reads each partition of a table until it has seen 128 keys, so a long history of a few keys no longer hides that the topic has gained partitions.
 
 ## How it showed
 Found in an outside test of d85756c7. Behind 150,000 versions of one row, 1,000 sound rows were blocked as misplaced.
 
 ## Cause
-The sample of keys stopped at 100,000 records in each partition.
+The sample of keys stopped at 100,000 records in each partition. A first fix lifted that for the first partition only, which fails if none of its keys has moved.
 
 ## Fix
-The first partition has been through every growth, so its sample now goes on to 128 keys or its end. That mends the case that was shown.
-A growth moves at least half of all keys, so what is left takes a table with only a few keys in that partition. Sampling every partition without a limit would end it,
-but one controller would then read the whole of any table with few keys before the job is created.
-
-**Cost.** `GrowthAroundALoadTest.thatIsFoundBehindALongHistoryOfOneKey` fails without the fix. The case that is left is beside it, and is expected to fail.
+Kafka does not record a growth, and the last record of any partition may be the only one that shows it. So no limit on records is sound, and a table's sample has none.
+Beyond 100,000 records it reads 4 MiB at a time, not 128 KiB, and `status` says what it waits for.
 
 ## Test
-The controller may read one whole partition.
+`GrowthAroundALoadTest.thatIsFoundBehindALongHistoryOfOneKey` and the one after it.
+
+## Cost
+Before a job is created, or a table added, one controller reads the whole of each partition that has fewer than 128 keys, one after another. The load reads the same records afterwards.
+A table with more keys, or a compacted one, costs what it did. Workers, outputs, restarts and rescales are not affected.

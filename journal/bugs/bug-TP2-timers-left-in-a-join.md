@@ -9,7 +9,7 @@ Found in an outside test of the fixes for graph changes. After that upgrade no w
 The old timers stayed in the stage. A join's stage never fires those in event time, and holds its watermark at the first.
 
 ## Fix
-The change is refused if a later stage needs that watermark, and says to give the join a new name. The old operator's held records could not be finished by the new one anyway.
+A join deletes such timers since [GL2](bug-GL2-dropped-timers-in-a-later-join.md). This change is still refused, and the refusal says to give the join a new name. The old operator's held records could not be finished by the new one anyway.
 
 ## Test
 `ClosingCutTest.aJoinAsOfBecomesAPlainJoinOnlyUnderANewName`.

@@ -1,11 +1,17 @@
 package dev.tidewater.codecs;
 
+import com.google.protobuf.AnyProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.DurationProto;
+import com.google.protobuf.EmptyProto;
+import com.google.protobuf.FieldMaskProto;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.StructProto;
+import com.google.protobuf.TimestampProto;
 import com.google.protobuf.WrappersProto;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -24,7 +30,7 @@ final class ProtoMessages {
     private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]++=*+");
 
     /** @param fullName begins with a dot */
-    record Declared(String fullName, DescriptorProto message) {
+    record Declared(String fullName, DescriptorProto message, boolean isProto3) {
         Optional<FieldDescriptorProto> field(int number) {
             return message.getFieldList().stream()
                     .filter(field -> field.getNumber() == number)
@@ -50,7 +56,16 @@ final class ProtoMessages {
 
     ProtoMessages(SchemaText schema) {
         this.text = schema.text();
-        add(WrappersProto.getDescriptor().toProto());
+        // A registry gives none of Google's own files.
+        List.of(
+                        WrappersProto.getDescriptor(),
+                        TimestampProto.getDescriptor(),
+                        DurationProto.getDescriptor(),
+                        StructProto.getDescriptor(),
+                        AnyProto.getDescriptor(),
+                        FieldMaskProto.getDescriptor(),
+                        EmptyProto.getDescriptor())
+                .forEach(known -> add(known.toProto()));
         addImports(schema, new HashSet<>());
         this.scope = add(parse(text, true));
     }
@@ -114,15 +129,16 @@ final class ProtoMessages {
     private String add(FileDescriptorProto file) {
         String itsScope = file.getPackage().isEmpty() ? "" : "." + file.getPackage();
         file.getEnumTypeList().forEach(each -> enums.put(itsScope + "." + each.getName(), each));
-        file.getMessageTypeList().forEach(each -> add(each, itsScope));
+        file.getMessageTypeList()
+                .forEach(each -> add(each, itsScope, file.getSyntax().equals("proto3")));
         return itsScope;
     }
 
-    private void add(DescriptorProto message, String outer) {
+    private void add(DescriptorProto message, String outer, boolean isProto3) {
         String name = outer + "." + message.getName();
-        messages.put(name, new Declared(name, message));
+        messages.put(name, new Declared(name, message, isProto3));
         message.getEnumTypeList().forEach(each -> enums.put(name + "." + each.getName(), each));
-        message.getNestedTypeList().forEach(each -> add(each, name));
+        message.getNestedTypeList().forEach(each -> add(each, name, isProto3));
     }
 
     private static void list(

@@ -25,6 +25,8 @@ final class ProtoText {
             Pattern.compile("((?<label>optional|required|repeated) )?(?!option )(?<type>\\S+) (?<name>\\w+)" + NUMBER);
     private static final Pattern MAP = Pattern.compile("map < (?<key>\\w+) , (?<type>\\S+) > (?<name>\\w+)" + NUMBER);
     private static final Pattern CONSTANT = Pattern.compile("(?<name>\\w+) = (?<number>(- )?\\d\\w*)( \\[.*)?");
+    private static final Pattern DEFAULT =
+            Pattern.compile("[\\[,] default = (?:(?<quote>[\"'])(?<text>.*?)\\k<quote>|(?<word>.*?)) [,\\]]");
     private static final Pattern SCALAR = Pattern.compile("([su]?int|s?fixed)(32|64)|double|float|bool|string|bytes");
 
     private final FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder();
@@ -114,8 +116,19 @@ final class ProtoText {
         Matcher map = MAP.matcher(statement);
         if (field.matches()) {
             boolean isRepeated = "repeated".equals(field.group("label"));
-            message.addField(fieldOf(field, field.group("type"))
-                    .setLabel(isRepeated ? Label.LABEL_REPEATED : Label.LABEL_OPTIONAL));
+            FieldDescriptorProto.Builder added = fieldOf(field, field.group("type"))
+                    .setLabel(isRepeated ? Label.LABEL_REPEATED : Label.LABEL_OPTIONAL)
+                    .setProto3Optional("optional".equals(field.group("label")));
+            Matcher given = DEFAULT.matcher(statement);
+            if (given.find()) {
+                added.setDefaultValue(
+                        given.group("text") != null
+                                ? given.group("text")
+                                : given.group("word").replace(" ", ""));
+            }
+            message.addField(added);
+        } else if (statement.matches("syntax = .proto3.")) {
+            file.setSyntax("proto3");
         } else if (addsImplied && map.matches()) {
             String entry = map.group("name") + " entry";
             message.addField(fieldOf(map, entry).setLabel(Label.LABEL_REPEATED));

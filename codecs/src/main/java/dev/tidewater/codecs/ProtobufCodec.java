@@ -175,9 +175,12 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     /** @throws MisreadException if the job's message would hold another value than the sender's */
     T decodeInput(Map<Integer, ProtobufResolution.Field> fields, byte[] bytes, int offset, int length) {
         Optional<String> doubted = Optional.empty();
+        boolean hasUnknownConstant = false;
         if (HAS_DESCRIPTORS) {
             try {
-                doubted = ProtobufInputs.check(fields, bytes, offset, length);
+                ProtobufInputs.Doubts doubts = ProtobufInputs.check(fields, bytes, offset, length);
+                doubted = doubts.fiveBytes();
+                hasUnknownConstant = doubts.hasUnknownConstant();
             } catch (IOException e) {
                 throw bad(e, bytes, offset, length);
             }
@@ -189,6 +192,14 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
                     "The number in " + doubted.get()
                             + " is either negative or too large for that field. Upgrade the job:"
                             + " add withFiveByteNegatives() to its ProtobufCodec if the sender has the job's type, or else widen the field");
+        }
+        Optional<String> lost =
+                hasUnknownConstant ? ProtobufFields.lackingAConstant(value).findFirst() : Optional.empty();
+        if (lost.isPresent()) {
+            throw RegistryFraming.inDoubt(
+                    bytes[offset],
+                    "The field " + lost.get()
+                            + " has a number that the job's closed enum lacks, and would seem not to have been sent. Add the constant to that enum, and upgrade the job");
         }
         return canonical(value);
     }

@@ -16,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** What needs a message's descriptor. The lite runtime has none, and cannot load this class. */
 final class ProtobufFields {
@@ -69,6 +71,21 @@ final class ProtobufFields {
                     || message.getAllFields().values().stream().anyMatch(ProtobufFields::hasUnknown);
         }
         return value instanceof List<?> elements && elements.stream().anyMatch(ProtobufFields::hasUnknown);
+    }
+
+    /** The names of the fields whose constant the parser has put among the unknown fields, as it does if their enum is closed. */
+    static Stream<String> lackingAConstant(Object value) {
+        if (value instanceof Message message) {
+            return Stream.concat(
+                    message.getUnknownFields().asMap().keySet().stream()
+                            .map(message.getDescriptorForType()::findFieldByNumber)
+                            .filter(Objects::nonNull)
+                            .map(FieldDescriptor::getFullName),
+                    message.getAllFields().values().stream().flatMap(ProtobufFields::lackingAConstant));
+        }
+        return value instanceof List<?> elements
+                ? elements.stream().flatMap(ProtobufFields::lackingAConstant)
+                : Stream.empty();
     }
 
     @SuppressWarnings("unchecked") // A message's own parser gives its type.

@@ -24,19 +24,25 @@ final class ProtobufInputs {
     private final CodedInputStream in;
     private final HeapBudget heap = HeapBudget.ofAnInput();
     private Optional<String> doubted = Optional.empty();
+    private boolean hasUnknownConstant;
+
+    /**
+     * What only the codec can judge.
+     *
+     * @param fiveBytes the name of a field whose five bytes may be a negative {@code int32}, which only a schema tells from a large number
+     * @param hasUnknownConstant whether one of the job's enums lacks a number that was sent
+     */
+    record Doubts(Optional<String> fiveBytes, boolean hasUnknownConstant) {}
 
     private ProtobufInputs(CodedInputStream in) {
         this.in = in;
     }
 
-    /**
-     * @return the name of a field whose five bytes may be a negative {@code int32}, which only a schema tells from a large number
-     * @throws MisreadException if a value would change
-     */
-    static Optional<String> check(Map<Integer, Field> fields, byte[] bytes, int offset, int length) throws IOException {
+    /** @throws MisreadException if a value would change */
+    static Doubts check(Map<Integer, Field> fields, byte[] bytes, int offset, int length) throws IOException {
         ProtobufInputs input = new ProtobufInputs(CodedInputStream.newInstance(bytes, offset, length));
         input.walk(fields, 0);
-        return input.doubted;
+        return new Doubts(input.doubted, input.hasUnknownConstant);
     }
 
     private void walk(Map<Integer, Field> fields, int depth) throws IOException {
@@ -49,7 +55,7 @@ final class ProtobufInputs {
         for (int tag = in.readTag(); tag != 0; lastTag = tag, tag = in.readTag()) {
             int wireType = WireFormat.getTagWireType(tag);
             if (wireType == WireFormat.WIRETYPE_END_GROUP) {
-                return;
+                break;
             }
             Field field = fields.get(WireFormat.getTagFieldNumber(tag));
             if (field != null && wireType == wireTypeOf(field.written())) {
@@ -62,6 +68,9 @@ final class ProtobufInputs {
                         throw new MisreadException("a record sets two fields of the job's oneof "
                                 + field.read().getContainingOneof().getFullName());
                     }
+                    seen.set(field.read().getIndex());
+                }
+                if (field.hasOtherDefault()) {
                     seen.set(field.read().getIndex());
                 }
                 walkValue(field, depth);
@@ -82,6 +91,12 @@ final class ProtobufInputs {
                 } else {
                     in.skipField(tag);
                 }
+            }
+        }
+        for (Field field : fields.values()) {
+            if (field.hasOtherDefault() && !seen.get(field.read().getIndex())) {
+                throw new MisreadException("a record leaves out the field "
+                        + field.read().getFullName() + ", for which the job has another default");
             }
         }
     }
@@ -116,13 +131,13 @@ final class ProtobufInputs {
         heap.charge(Long.BYTES);
         FieldDescriptor.Type written = field.written();
         FieldDescriptor.Type read = field.read().getType();
-        if (!field.isDeclared()
-                && bits >>> (Integer.SIZE - 1) == 1
-                && (read == FieldDescriptor.Type.INT32 || read == FieldDescriptor.Type.ENUM)) {
+        hasUnknownConstant |=
+                read == FieldDescriptor.Type.ENUM && field.read().getEnumType().findValueByNumber((int) bits) == null;
+        if (!field.isDeclared() && bits >>> (Integer.SIZE - 1) == 1 && isInt32(read)) {
             doubted = Optional.of(field.read().getFullName());
             return;
         }
-        long sent = valueOf(bits, written);
+        long sent = field.isDeclared() && isInt32(written) ? (int) bits : valueOf(bits, written);
         boolean meansTheSame = written == read
                 || bits == 0
                 || (!isFloating(written)
@@ -147,6 +162,10 @@ final class ProtobufInputs {
             case BOOL -> value >>> 1 == 0;
             default -> true;
         };
+    }
+
+    private static boolean isInt32(FieldDescriptor.Type type) {
+        return type == FieldDescriptor.Type.INT32 || type == FieldDescriptor.Type.ENUM;
     }
 
     private static boolean isFloating(FieldDescriptor.Type type) {

@@ -11,7 +11,10 @@ import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import dev.tidewater.codecs.ProtoMessages.Declared;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ final class ProtobufResolution {
      * @param isDeclared whether the sender's schema gives its type
      * @param within the fields of the job's message in it, by their numbers
      * @param rivals the indexes of the other fields of its {@code oneof} that the sender can set together with it
+     * @param hasOtherDefault whether the sender means another value than the job by leaving it out
      */
     record Field(
             FieldDescriptor read,
@@ -29,7 +33,8 @@ final class ProtobufResolution {
             boolean isDeclared,
             boolean isWrittenRepeated,
             Map<Integer, Field> within,
-            BitSet rivals) {}
+            BitSet rivals,
+            boolean hasOtherDefault) {}
 
     private record Pair(Descriptor read, Optional<String> written) {}
 
@@ -88,7 +93,9 @@ final class ProtobufResolution {
                             declared.isPresent(),
                             isRepeated,
                             within,
-                            written.map(owner -> rivalsOf(field, owner)).orElseGet(BitSet::new)));
+                            written.map(owner -> rivalsOf(field, owner)).orElseGet(BitSet::new),
+                            theirs.filter(it -> ProtoDefaults.differ(field, it, written.get(), sender))
+                                    .isPresent()));
             if (written.isPresent()) {
                 isIdentity &= theirs.isPresent() && type == field.getType() && isRepeated == field.isRepeated();
                 if (field.getType() == FieldDescriptor.Type.ENUM) {
@@ -107,7 +114,30 @@ final class ProtobufResolution {
 
     /** A sender may keep a field as {@code old_amount} beside a new {@code amount}. */
     private static boolean isSameOrRetired(String theirs, String own) {
-        return theirs.matches("(%1$s_)?%2$s(_%1$s)?".formatted("(?i:old|legacy|deprecated|obsolete|v1)", own));
+        return lettersOf(theirs)
+                .matches("%1$s?%2$s%1$s?".formatted("(old|legacy|deprecated|obsolete|v1)", lettersOf(own)));
+    }
+
+    /** {@code net_value} and {@code netValue} are one name. */
+    private static String lettersOf(String name) {
+        return name.replace("_", "").toLowerCase(Locale.ROOT);
+    }
+
+    /** The job's constants that one of the sender's may stand for. Either may begin with the name of its enum. */
+    private static List<EnumValueDescriptor> namesakesOf(String constant, String itsEnum, EnumDescriptor read) {
+        EnumValueDescriptor exact = read.findValueByName(constant);
+        if (exact != null) {
+            return List.of(exact);
+        }
+        return read.getValues().stream()
+                .filter(own -> !Collections.disjoint(
+                        spellingsOf(own.getName(), read.getName()), spellingsOf(constant, itsEnum)))
+                .toList();
+    }
+
+    private static List<String> spellingsOf(String constant, String itsEnum) {
+        String letters = lettersOf(constant);
+        return List.of(letters, letters.replaceFirst("^" + lettersOf(itsEnum) + "(?=.)", ""));
     }
 
     private static BitSet rivalsOf(FieldDescriptor field, Declared written) {
@@ -122,8 +152,9 @@ final class ProtobufResolution {
 
     private void noteRenumbering(EnumDescriptor read, EnumDescriptorProto written) {
         for (EnumValueDescriptorProto theirs : written.getValueList()) {
-            EnumValueDescriptor own = read.findValueByName(theirs.getName());
-            if (own != null && own.getNumber() != theirs.getNumber()) {
+            List<EnumValueDescriptor> namesakes = namesakesOf(theirs.getName(), written.getName(), read);
+            if (!namesakes.isEmpty() && namesakes.stream().noneMatch(own -> own.getNumber() == theirs.getNumber())) {
+                EnumValueDescriptor own = namesakes.get(0);
                 renumbering = "its constant %s has the number %d, and the job's has %d"
                         .formatted(own.getFullName(), theirs.getNumber(), own.getNumber());
             }
@@ -132,7 +163,8 @@ final class ProtobufResolution {
 
     private void noteRenumbering(FieldDescriptor field, Declared written) {
         for (FieldDescriptorProto other : written.message().getFieldList()) {
-            if (other.getName().equals(field.getName())) {
+            FieldDescriptor exact = field.getContainingType().findFieldByName(other.getName());
+            if (exact == null ? lettersOf(other.getName()).equals(lettersOf(field.getName())) : exact.equals(field)) {
                 renumbering = "its field %s has the number %d, and the job's has %d"
                         .formatted(field.getFullName(), other.getNumber(), field.getNumber());
             }

@@ -7,7 +7,10 @@ import static dev.tidewater.codecs.InputChecks.read;
 import static dev.tidewater.codecs.SchemaRegistry.Type.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto.ReservedRange;
+import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileOptions;
 import com.google.protobuf.Duration;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
@@ -38,6 +41,10 @@ class ProtobufInputsTest {
             repeated int64 seconds = 1; | 0a020107               | the repeated int64 in
             int64 leap_seconds = 1; int64 seconds = 3; | 0807    | has the number 3
             int32 nanos = 1;            | 0807                   | has the number 1
+            int32 Na_nos = 1;           | 0807                   | has the number 1
+            int32 seconds = 1;          | 08fbffffff0f           | the int32 in
+            google.protobuf.Timestamp seconds = 1; | 0a020807    | the message in
+            optional int32 nanos = 2 [default = 12]; | 0807      | another default
             """)
     void aValueThatWouldChangeWaits(String fields, String hex, String cause) {
         assertWaits(codec, sent(fields, hex), cause);
@@ -46,6 +53,7 @@ class ProtobufInputsTest {
     @ParameterizedTest
     @CsvSource({
         "int32 seconds = 1;",
+        "optional int64 Seconds = 1 [default = 12]; optional int32 nanos = 2 [default = -0x0];",
         "uint64 renamed = 1;",
         "int64 old_seconds = 1; string seconds = 3;",
         "int64 seconds = 1; string nanos = 2;",
@@ -71,9 +79,39 @@ class ProtobufInputsTest {
         String schema = "enum E { option deprecated = true; %s } message Value { E null_value = 1; }";
         int moved = registry.register("s", PROTOBUF, schema.formatted("NEW = 0; NULL_VALUE = 1 [deprecated = true];"));
         int grown = registry.register("s", PROTOBUF, schema.formatted("NULL_VALUE = 0; NEW = -0x1;"));
+        int respelt = registry.register("s", PROTOBUF, schema.formatted("E_NEW = 0; E_NULL_VALUE = 1;"));
 
         assertWaits(values, framed(moved, "000800"), "NULL_VALUE has the number 1");
+        assertWaits(values, framed(respelt, "000800"), "NULL_VALUE has the number 1");
         assertThat(read(values, framed(grown, "000800")).hasNullValue()).isTrue();
+    }
+
+    @Test
+    void aConstantThatAClosedEnumLacksWaitsAndAnOpenEnumKeepsItsNumber() {
+        ProtobufCodec<FieldDescriptorProto> closed = ProtobufCodec.of(FieldDescriptorProto.parser());
+        int id = registry.register(
+                "s", PROTOBUF, "enum L { NEW = 9; } message FieldDescriptorProto { optional L label = 4; }");
+
+        assertWaits(closed.in(registry), framed(id, "002009"), "FieldDescriptorProto.label");
+        assertWaits(closed, HexFormat.of().parseHex("2009"), "Add the constant");
+        assertWaits(
+                ProtobufCodec.of(DescriptorProto.parser()), HexFormat.of().parseHex("12022009"), "Add the constant");
+        assertThat(read(closed, HexFormat.of().parseHex("2003")).getLabel().getNumber())
+                .isEqualTo(3);
+        assertThat(read(ProtobufCodec.of(Value.parser()), HexFormat.of().parseHex("0809"))
+                        .getNullValueValue())
+                .isEqualTo(9);
+    }
+
+    @Test
+    void aZeroThatProto3LeavesOutIsNotReadAsTheJobsDefault() {
+        Codec<FileOptions> options = ProtobufCodec.of(FileOptions.parser()).in(registry);
+        String schema = "syntax = 'proto3'; message FileOptions { %s bool cc_enable_arenas = 31; }";
+        int implicit = registry.register("s", PROTOBUF, schema.formatted(""));
+        int optional = registry.register("s", PROTOBUF, schema.formatted("optional"));
+
+        assertWaits(options, framed(implicit, "00"), "another default");
+        assertThat(read(options, framed(optional, "00")).hasCcEnableArenas()).isFalse();
     }
 
     @Test

@@ -1,10 +1,10 @@
 package dev.tidewater.node.importing;
 
 import dev.tidewater.engine.storage.schema.Compatibility;
-import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
+import dev.tidewater.engine.storage.schema.Sides;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -75,7 +75,7 @@ final class EarlierWriters {
     private static void requireSameSides(JobSchema own, List<JobSchema> exported, String stage) {
         exported.stream()
                 .filter(writer -> writer.stageNames().contains(stage))
-                .flatMap(writer -> GraphDiff.swappedSides(stage, writer, own).stream())
+                .flatMap(writer -> Sides.swap(stage, writer, own).stream())
                 .findFirst()
                 .ifPresent(obstacle -> {
                     throw refusal("its stage " + stage + " " + obstacle);

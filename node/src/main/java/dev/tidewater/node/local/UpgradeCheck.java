@@ -19,7 +19,7 @@ record UpgradeCheck(Code running, LoadedJob next) {
         StageOptions options = next.choice().inheritance().stageOptions();
         InputStarts starts = options.startsFor(next.job(), kafka);
         GraphDiff diff = diff(starts);
-        GraphDiff.Parts parts = diff.parts(running.outputs());
+        GraphDiff.Parts parts = diff.parts();
         JobSchema schema = next.code().schema();
         Optional<String> refusal = diff.obstacle(options.drops())
                 .or(() -> misplacedStart(starts, diff))
@@ -53,6 +53,6 @@ record UpgradeCheck(Code running, LoadedJob next) {
     }
 
     private GraphDiff diff(InputStarts starts) {
-        return new GraphDiff(running.schema(), next.job(), starts.kindsIn(next.job()));
+        return new GraphDiff(running.schema(), running.outputs(), next.job(), starts.kindsIn(next.job()));
     }
 }

@@ -3,16 +3,19 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.api.flow.Windows;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.protocol.Message;
@@ -25,7 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClosingCutTest {
     private static final List<String> NEW_WORKERS = List.of("new1", "new2");
     private static final int KEYS = 500;
+    private static final EventTime<String> STAMPS =
+            EventTime.<String>ofRecords(Duration.ZERO).lateTo("late");
 
     /** Its table comes before its stream in the order of the stages. */
     private static final Job JOINING =
@@ -125,7 +133,7 @@ class ClosingCutTest {
         }));
 
         job.offer(COPYING, List.of("priced"), InputStarts.NONE, NEW_WORKERS);
-        awaitProblem(job, UpgradeProblem.GRAPH_CHANGE_WAITING, "Pause the producers");
+        job.awaitProblem(UpgradeProblem.GRAPH_CHANGE_WAITING, "Pause the producers");
         isSending = false;
 
         assertOneBillEach(job);
@@ -137,7 +145,7 @@ class ClosingCutTest {
         StagedChange job = start(holding("first", isWindow));
 
         job.offer(holding("second", isWindow), List.of("first"), InputStarts.NONE, NEW_WORKERS);
-        awaitProblem(job, UpgradeProblem.GRAPH_CHANGE_REFUSED, "add --drop first:held");
+        job.awaitProblem(UpgradeProblem.GRAPH_CHANGE_REFUSED, "add --drop first:held");
         assertThat(job.hasChanged()).isFalse();
 
         job.offer(holding("second", isWindow), List.of("first", "first:held"), InputStarts.NONE, List.of());
@@ -149,7 +157,7 @@ class ClosingCutTest {
         StagedChange job = start(holding("first", false));
 
         job.offer(holding("second", false), List.of("first"), InputStarts.NONE, NEW_WORKERS);
-        awaitProblem(job, UpgradeProblem.GRAPH_CHANGE_REFUSED, "holds records");
+        job.awaitProblem(UpgradeProblem.GRAPH_CHANGE_REFUSED, "holds records");
         isSending = false;
 
         assertOneBillEach(job);
@@ -167,9 +175,33 @@ class ClosingCutTest {
         }
         StartAt start = resumes ? new StartAt.Resume() : new StartAt.Latest();
 
-        job.offer(RENAMED, List.of("uses"), new InputStarts(Map.of("uses", start), Optional.empty()), NEW_WORKERS);
+        job.offer(RENAMED, List.of("uses"), startingAt(start), NEW_WORKERS);
 
         assertOneBillEach(job);
+    }
+
+    @Test
+    void norDoesOneThatIsGivenAnEarlierTime() {
+        StagedChange job = start(COPYING);
+
+        job.offer(RENAMED, List.of("uses"), startingAt(new StartAt.Time(0)), NEW_WORKERS);
+
+        assertOneBillEach(job);
+    }
+
+    @Test
+    void oneThatWouldAppendEveryResultAgainIsToldToResume() {
+        StagedChange job = start(COPYING);
+
+        job.offer(RENAMED, List.of("uses"), startingAt(new StartAt.Earliest()), NEW_WORKERS);
+        job.awaitProblem(UpgradeProblem.GRAPH_CHANGE_REFUSED, "Give --start uses=resume");
+        job.offer(RENAMED, List.of("uses"), startingAt(new StartAt.Resume()), List.of());
+
+        assertOneBillEach(job);
+    }
+
+    private static InputStarts startingAt(StartAt start) {
+        return new InputStarts(Map.of("uses", start), Optional.empty());
     }
 
     @Test
@@ -184,11 +216,7 @@ class ClosingCutTest {
         job.send("uses", "ann", "500");
         job.await("the first bill", () -> !job.bills.isEmpty());
 
-        job.offer(
-                second,
-                List.of("uses"),
-                new InputStarts(Map.of("uses", new StartAt.Resume()), Optional.empty()),
-                NEW_WORKERS);
+        job.offer(second, List.of("uses"), startingAt(new StartAt.Resume()), NEW_WORKERS);
         job.await("the change", job::hasChanged);
         job.send("uses", "ann", "5");
         job.send("uses", "ann", "501");
@@ -210,34 +238,43 @@ class ClosingCutTest {
     void aJoinAsOfBecomesAPlainJoinOnlyUnderANewName() {
         JobSchema running = JobSchema.of(windowBehind(true), List.of());
 
-        assertThat(new GraphDiff(running, windowBehind(false), Map.of()).obstacle(List.of("priced:timers")))
+        assertThat(new GraphDiff(running, List.of(), windowBehind(false), Map.of()).obstacle(List.of("priced:timers")))
                 .get()
                 .asString()
-                .contains("would keep every later window open");
+                .contains("would lose the changes of its table");
     }
 
     @Test
-    void sidesThatComeFromOneTopicAreNotSwapped() {
-        JobSchema running = JobSchema.of(pairing("order", "payment"), List.of());
-        JobSchema swapped = JobSchema.of(pairing("payment", "order"), List.of());
+    void timersThatAnEarlierChangeHasDroppedKeepNoWindowBehindAJoinOpen() {
+        ProcessFunction<String, String, String> reminding = new ProcessFunction<>() {
+            @Override
+            public void process(String key, String use, Context context, Consumer<String> out) {
+                context.timers().set(Timer.inEventTime(context.timestampMillis() + 1_000));
+                out.accept(use);
+            }
 
-        KnownBug.expectFailure(
-                "PB4", "not to be equal", () -> assertThat(swapped).isNotEqualTo(running));
-    }
+            @Override
+            public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {}
+        };
+        Output<String, String> priced = Output.internal("priced", Codecs.STRING, Codecs.STRING);
+        Job withoutTimers = reading("uses")
+                .eventTime(STAMPS)
+                .writing(priced)
+                .process((_, use, context) -> context.emit(priced, use, use))
+                .then(Job.reading(priced).process((_, _, _) -> {}));
+        StagedChange job = start(job(pipeline -> pipeline.from(reading("uses").eventTime(STAMPS))
+                .keyBy(use -> use, Codecs.STRING, Codecs.STRING)
+                .process("priced", reminding)));
+        job.offer(withoutTimers, List.of("priced:timers"), InputStarts.NONE, NEW_WORKERS);
+        job.completeChange();
 
-    private static Job pairing(String left, String right) {
-        return job(pipeline -> {
-            Flow<String, String> all = pipeline.from(reading("uses")
-                    .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late")));
-            return all.filter(left::equals)
-                    .byKey(Codecs.STRING)
-                    .intervalJoin(
-                            "paired",
-                            all.filter(right::equals).byKey(Codecs.STRING),
-                            Duration.ZERO,
-                            Duration.ZERO,
-                            String::concat);
-        });
+        job.cluster.kafka().grow("plans", 1);
+        job.offer(windowBehind(false), List.of(), InputStarts.NONE, List.of("new3", "new4"));
+        job.completeChange();
+        int closed = job.bills.size();
+        job.world.timeline().runFor(10 * Timeline.SECONDS);
+
+        assertThat(job.bills.size()).isGreaterThan(closed + 1_000);
     }
 
     private static Job besideASelfJoin(boolean prices) {
@@ -253,13 +290,16 @@ class ClosingCutTest {
     }
 
     private static Job windowBehind(boolean isAsOf) {
-        EventTime<String> time = EventTime.<String>ofRecords(Duration.ZERO).lateTo("late");
+        return windowBehind(
+                (keyed, plans) -> (isAsOf ? keyed.inTimeOrder() : keyed).join("priced", plans.get(), (use, _) -> use));
+    }
+
+    private static Job windowBehind(
+            BiFunction<KeyedFlow<String, String>, Supplier<Table<String, String>>, Flow<String, String>> operator) {
         return job(pipeline -> {
-            Table<String, String> plans = pipeline.table(reading("plans").eventTime(time));
-            Flow<String, String> all = pipeline.from(reading("uses").eventTime(time));
-            Flow<String, String> joined = isAsOf
-                    ? all.byKey(Codecs.STRING).joinAsOf("priced", plans, (use, _) -> use)
-                    : priced("priced", all, plans);
+            Flow<String, String> joined = operator.apply(
+                    pipeline.from(reading("uses").eventTime(STAMPS)).keyBy(use -> use, Codecs.STRING, Codecs.STRING),
+                    () -> pipeline.table(reading("plans").eventTime(STAMPS)));
             return joined.keyBy(use -> use, Codecs.STRING, Codecs.STRING)
                     .window(Windows.tumbling(Duration.ofSeconds(1)))
                     .aggregate("counted", Aggregate.count())
@@ -298,14 +338,6 @@ class ClosingCutTest {
                         .sorted()
                         .toList())
                 .isEqualTo(IntStream.rangeClosed(1, uses).boxed().toList());
-    }
-
-    private static void awaitProblem(StagedChange job, UpgradeProblem code, String words) {
-        job.await(
-                words,
-                () -> job.operator.status().stream()
-                        .flatMap(status -> status.problems().stream())
-                        .anyMatch(problem -> problem.is(code) && problem.text().contains(words)));
     }
 
     private static Job holding(String name, boolean isWindow) {

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +25,7 @@ class GrowthAroundALoadTest extends StagedRows {
         setRow(keyIn(0, 6), 9);
         growBehindALongHistory(keyIn(1, 6), keyIn(5, 6));
 
-        KnownBug.expectFailure("KN9", "another partition", () -> assertHealthyWith(1L));
+        assertHealthyWith(1L);
     }
 
     @Test

@@ -10,13 +10,16 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
 import java.nio.charset.StandardCharsets;
@@ -38,6 +41,7 @@ final class StagedChange {
     private final Patience patience;
     private Cluster.Build build;
     private boolean hasChanged;
+    private int nextVersion = 2;
 
     /** @param widest a job with all the topics that the test needs from its start */
     StagedChange(Job first, Job widest) {
@@ -74,13 +78,26 @@ final class StagedChange {
 
     /** Starts new workers with the second graph, and restarts the standby controller with it. */
     void offer(Job next, List<String> drops, InputStarts starts, List<String> workers) {
-        build = buildOf(next, 2, drops, starts);
+        build = buildOf(next, nextVersion, drops, starts);
         Cluster.TOPICS.outputsOf(next).stream()
                 .filter(topic -> cluster.kafka().partitions(topic).isEmpty())
                 .forEach(topic -> cluster.kafka().grow(topic, 2));
         workers.forEach(cluster::addWorker);
         cluster.controllers().getLast().kill();
         cluster.boot(cluster.controllers().getLast());
+    }
+
+    /** Once the graph has changed, it gives the former leader the new code too, and has it lead again. Another change may follow. */
+    void completeChange() {
+        await("the change", this::hasChanged);
+        for (Machine controller : cluster.controllers()) {
+            world.timeline().runFor(5 * Timeline.SECONDS);
+            controller.kill();
+            world.timeline().runFor(15 * Timeline.SECONDS);
+            cluster.boot(controller);
+        }
+        hasChanged = false;
+        nextVersion++;
     }
 
     private static Cluster.Build buildOf(Job job, int version, List<String> drops, InputStarts starts) {
@@ -95,6 +112,14 @@ final class StagedChange {
                 .partitions(topic)
                 .get(Keys.partition(scenario.partitioner(), bytes, 0, bytes.length, partitions))
                 .produce(List.of(entry), world.timeline().wallMillis(), 0);
+    }
+
+    void awaitProblem(UpgradeProblem code, String words) {
+        await(
+                words,
+                () -> operator.status().stream()
+                        .flatMap(status -> status.problems().stream())
+                        .anyMatch(problem -> problem.is(code) && problem.text().contains(words)));
     }
 
     void await(String goal, BooleanSupplier reached) {

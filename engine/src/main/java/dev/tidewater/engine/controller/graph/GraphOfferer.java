@@ -110,7 +110,14 @@ public final class GraphOfferer {
             attempt = Optional.empty();
         } else if (attempt.filter(it -> it.fromVersion == state.layout().graphVersion())
                 .isEmpty()) {
-            prepare(new GraphDiff(writers.getLast(), job, orders.starts().kindsIn(job)), state.layout());
+            List<String> outputs = state.layout().outputs().stream()
+                    .map(JobTopology.Topic::name)
+                    .filter(topic -> topics.useOf(topic) == TopicUse.EXTERNAL)
+                    .toList();
+            prepare(
+                    new GraphDiff(
+                            writers.getLast(), outputs, job, orders.starts().kindsIn(job)),
+                    state.layout());
         }
         attempt.ifPresent(it -> it.misfit = misfitOf(it, state.layout()));
     }
@@ -156,8 +163,8 @@ public final class GraphOfferer {
     }
 
     private void prepare(GraphDiff diff, JobTopology running) {
-        Attempt next = new Attempt(
-                ports.random().nextLong(), running.graphVersion(), diff, describe(diff, running), needsOf(diff));
+        Attempt next =
+                new Attempt(ports.random().nextLong(), running.graphVersion(), diff, describe(diff), needsOf(diff));
         attempt = Optional.of(next);
         startedMillis = Math.min(ports.loop().wallMillis(), ports.log().nowMillis());
         Consumer<String> refuse = why -> {
@@ -259,11 +266,8 @@ public final class GraphOfferer {
         }
     }
 
-    private String describe(GraphDiff diff, JobTopology running) {
-        GraphDiff.Parts parts = diff.parts(running.outputs().stream()
-                .map(JobTopology.Topic::name)
-                .filter(topic -> topics.useOf(topic) == TopicUse.EXTERNAL)
-                .toList());
+    private static String describe(GraphDiff diff) {
+        GraphDiff.Parts parts = diff.parts();
         return "adds %s and drops %s".formatted(listed(parts.added()), listed(parts.dropped()));
     }
 

@@ -87,8 +87,8 @@ public final class InputProbe {
         Stage<?, ?> stage = context.job().stages().get(number);
         List<Partition> partitions =
                 topology.partitionsOf(number).mapToObj(topology::source).toList();
-        Runnable onLongRead = () -> onWaiting.accept(
-                Client.PREPARES_TABLE + " " + stage.input() + ": it reads the long history of its first partition");
+        Runnable onLongRead = () -> onWaiting.accept(Client.PREPARES_TABLE + " " + stage.input()
+                + ": it reads the long history of a partition with few keys");
         sample(context.ports(), context.obstacle(), stage, partitions, extents, onLongRead, onRefused, sample -> {
             if (stage.readsTable()) {
                 tables.prepare(topology, number, extents, sample, then);

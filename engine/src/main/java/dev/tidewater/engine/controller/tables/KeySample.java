@@ -29,19 +29,23 @@ record KeySample(int partitions, List<Key> keys) {
 
     private static final int READ_BYTES = 128 << 10;
 
-    /** How much a sample may cost. The limit on records is for a partition that has few keys and a long history. A table's first
-     * partition has none, since it has been through every growth. */
+    /** A partition that has this many records before it has enough keys is read in larger pieces. */
+    private static final int LONG_HISTORY = 100_000;
+
+    private static final int LONG_READ_BYTES = 4 << 20;
+
+    /** How much a sample may cost. The limit on records is for a partition that has few keys and a long history. */
     enum Effort {
         /** For a table, which would be loaded wrongly if a growth were missed. */
-        THOROUGH(Integer.MAX_VALUE, 100_000, Integer.MAX_VALUE),
+        THOROUGH(Integer.MAX_VALUE, Long.MAX_VALUE, Integer.MAX_VALUE),
         /** For a stream, whose workers report what this misses. */
         QUICK(16, 2_000, 3);
 
         private final int partitions;
-        private final int recordsPerPartition;
+        private final long recordsPerPartition;
         private final int retries;
 
-        Effort(int partitions, int recordsPerPartition, int retries) {
+        Effort(int partitions, long recordsPerPartition, int retries) {
             this.partitions = partitions;
             this.recordsPerPartition = recordsPerPartition;
             this.retries = retries;
@@ -86,7 +90,7 @@ record KeySample(int partitions, List<Key> keys) {
 
     /**
      * @param extents one for each of the partitions
-     * @param onLongRead is run for each read beyond the usual limit
+     * @param onLongRead is run for each read of a long history
      */
     static void take(
             Ports ports,
@@ -149,7 +153,7 @@ record KeySample(int partitions, List<Key> keys) {
         private void read(int index, long offset) {
             Log log = ports.log();
             Partition partition = partitions.get(index);
-            log.read(partition, offset, READ_BYTES, result -> {
+            log.read(partition, offset, recordsRead < LONG_HISTORY ? READ_BYTES : LONG_READ_BYTES, result -> {
                 switch (result) {
                     case Result.Ok<Records>(Records records) -> {
                         backoff.succeeded();
@@ -190,15 +194,11 @@ record KeySample(int partitions, List<Key> keys) {
                 }
             }
             recordsRead += records.count();
-            boolean wantsKeys = seen.size() < KEYS_PER_PARTITION;
-            if (!wantsKeys || recordsRead < effort.recordsPerPartition) {
-                return wantsKeys;
-            }
-            boolean hasNoLimit = effort == Effort.THOROUGH && partitionsBegun == 1;
-            if (hasNoLimit) {
+            boolean wantsMore = seen.size() < KEYS_PER_PARTITION && recordsRead < effort.recordsPerPartition;
+            if (wantsMore && recordsRead >= LONG_HISTORY) {
                 onLongRead.run();
             }
-            return hasNoLimit;
+            return wantsMore;
         }
     }
 }

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -22,35 +20,31 @@ public final class GraphDiff {
     /** Follows a stage's name, to stand for its timers. */
     private static final String TIMERS = ":timers";
 
-    private static final Pattern SIDES = Pattern.compile("\\[(.*?)] with \\[(.*?)]");
-
     private static final String BY_IMPORT =
             ". To keep its state and timers, stop at a savepoint and export it. Import that with the new code,"
                     + " a file of its offsets, and the lowest watermark of its ranges as --watermark. Then start a new job from the import with"
                     + " --allow-repeats; nothing repeats after a stop";
-
-    /** The groups of {@link #SIDES}. A join's table is on the right. */
-    private static final int LEFT = 1;
-
-    private static final int RIGHT = 2;
 
     /** The parts of a job that a change keeps, adds and drops, each in a few words. */
     public record Parts(List<String> kept, List<String> added, List<String> dropped) {}
 
     private final JobSchema before;
     private final JobSchema after;
+    private final List<String> runningOutputs;
     private final Job job;
     private final Replacements replacements;
 
     /**
+     * @param runningOutputs the topics that the running code writes
      * @param job the new code
      * @param starts by stage, for those of which an operator has said where to start
      */
-    public GraphDiff(JobSchema running, Job job, Map<String, StartKind> starts) {
+    public GraphDiff(JobSchema running, List<String> runningOutputs, Job job, Map<String, StartKind> starts) {
         this.before = running;
         this.after = JobSchema.of(job, List.of());
+        this.runningOutputs = runningOutputs;
         this.job = job;
-        this.replacements = new Replacements(before, after, starts);
+        this.replacements = new Replacements(before, runningOutputs, after, job, starts);
     }
 
     public Replacements replacements() {
@@ -84,7 +78,7 @@ public final class GraphDiff {
         return before.stageNamed(stage).isPresent() && after.stageNamed(stage).isPresent();
     }
 
-    public Parts parts(List<String> runningOutputs) {
+    public Parts parts() {
         List<String> old = partsOf(before, runningOutputs);
         List<String> next = partsOf(after, job.outputTopics());
         return new Parts(
@@ -126,22 +120,17 @@ public final class GraphDiff {
         return (isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name))
                 .or(() -> missingRows(stage))
                 .or(() -> unlistedTimers(stage))
-                .or(() -> timersInAJoin(stage));
+                .or(() -> waitingRows(stage));
     }
 
-    /** A join's stage fires no timer in event time, and takes each for a reason to hold its watermark back from later stages. */
-    private Optional<String> timersInAJoin(Stage<?, ?> stage) {
-        String name = stage.name();
-        boolean wouldStall = stage.tableLookup() != null
-                && before.hasTimersIn(name)
-                && HeldRecords.plainJoinsOf(before.stageNamed(name).orElseThrow())
-                        .isEmpty()
-                && Wiring.of(name, after).hasEventTime()
-                && after.stageNames().stream()
-                        .anyMatch(other -> Wiring.upstreamOf(other, after).contains(name));
-        return Optional.of(
-                        "would become a join, and the timers that it has set would keep every later window open. Give the join a new name")
-                .filter(_ -> wouldStall);
+    private Optional<String> waitingRows(Stage<?, ?> stage) {
+        return before.stageNamed(stage.name())
+                .filter(was -> stage.tableLookup() != null
+                        && !HeldRecords.rowsOf(was).isEmpty()
+                        && HeldRecords.plainJoinsOf(was).isEmpty())
+                .map(
+                        _ ->
+                                "would become a plain join, and would lose the changes of its table that wait for the watermark. Give the join a new name");
     }
 
     /** Timers are stored by their times, so an erasure finds only those that were listed under their key when they were set. */
@@ -178,7 +167,7 @@ public final class GraphDiff {
                 .map(
                         "would begin to get records from stage %s, whose watermark may be behind its own, so they would be late. Give one of the two a new name to start it empty"
                                 ::formatted)
-                .or(() -> swappedSides(stage, before, after))
+                .or(() -> Sides.swap(stage, before, after))
                 .or(() -> staleRows(stage));
     }
 
@@ -204,10 +193,10 @@ public final class GraphDiff {
         if (HeldRecords.rowsOf(before.stageNamed(stage).orElseThrow()).stream().noneMatch(rows::contains)) {
             return Optional.empty();
         }
-        List<String> continued = sourcesOf(stage, RIGHT, after).stream()
+        List<String> continued = Sides.sourcesOf(stage, Sides.RIGHT, after).stream()
                 .flatMap(source -> replacements.formerSelfOf(source).stream())
                 .toList();
-        return sourcesOf(stage, RIGHT, before).stream()
+        return Sides.sourcesOf(stage, Sides.RIGHT, before).stream()
                 .filter(source -> !continued.contains(source))
                 .findFirst()
                 .map(source -> {
@@ -216,68 +205,26 @@ public final class GraphDiff {
                             .formatted(
                                     source,
                                     !isKept(source)
-                                                    && topicsOf(stage, RIGHT, after)
+                                                    && Sides.topicsOf(stage, Sides.RIGHT, after)
                                                             .contains(topic)
                                             ? ", or give --start " + topic + "=resume"
                                             : "");
-                });
+                })
+                .or(() -> rowsOfADroppedOperator(stage));
     }
 
-    /**
-     * Why a stage of both schemas would take one side's records for the other's, if it would. It goes by topics too, since the stages
-     * that read them may have been renamed.
-     */
-    public static Optional<String> swappedSides(String stage, JobSchema before, JobSchema after) {
-        for (int side = LEFT; side <= RIGHT; side++) {
-            int other = LEFT + RIGHT - side;
-            if (hasCrossed(
-                            feedersOf(stage, side, after),
-                            feedersOf(stage, side, before),
-                            feedersOf(stage, other, before))
-                    || hasCrossed(
-                            topicsOf(stage, side, after),
-                            topicsOf(stage, side, before),
-                            topicsOf(stage, other, before))) {
-                return Optional.of(
-                        "joins %s, but the state is that of one which joins %s; put the sides back in that order"
+    private Optional<String> rowsOfADroppedOperator(String stage) {
+        return Sides.feedersOf(stage, Sides.RIGHT, before).stream()
+                .flatMap(feeder -> before.stageNamed(feeder).stream())
+                .filter(feeder -> !isKept(feeder.name()) && Wiring.of(feeder).isInternal())
+                .findFirst()
+                .map(feeder ->
+                        "would go on joining with the rows from stage %s, which no longer feeds its table. Give the join a new name, and the sources of its table too, and add%s"
                                 .formatted(
-                                        sidesOf(stage, after).orElseThrow().group(),
-                                        sidesOf(stage, before).orElseThrow().group()));
-            }
-        }
-        return Optional.empty();
-    }
-
-    private static boolean hasCrossed(List<String> now, List<String> wasHere, List<String> wasOpposite) {
-        return now.stream().anyMatch(each -> wasOpposite.contains(each) && !wasHere.contains(each));
-    }
-
-    private static Optional<MatchResult> sidesOf(String stage, JobSchema schema) {
-        return SIDES.matcher(schema.stageNamed(stage).orElseThrow().sides())
-                .results()
-                .findFirst();
-    }
-
-    /** The stages whose records reach one side of a stage. There are none unless it has two. */
-    private static List<String> feedersOf(String stage, int side, JobSchema schema) {
-        return sidesOf(stage, schema)
-                .map(sides -> List.copyOf(Wiring.withUpstream(Wiring.namesIn(sides.group(side)), schema)))
-                .orElse(List.of());
-    }
-
-    /** Those of them that read the job's inputs. */
-    private static List<String> sourcesOf(String stage, int side, JobSchema schema) {
-        List<String> feeders = feedersOf(stage, side, schema);
-        return schema.stageNames().stream()
-                .filter(feeders::contains)
-                .filter(feeder -> !Wiring.of(feeder, schema).isInternal())
-                .toList();
-    }
-
-    private static List<String> topicsOf(String stage, int side, JobSchema schema) {
-        return sourcesOf(stage, side, schema).stream()
-                .map(source -> Wiring.of(source, schema).topic())
-                .toList();
+                                        feeder.name(),
+                                        Sides.topicsOf(stage, Sides.RIGHT, after).stream()
+                                                .map(" --start %s=earliest"::formatted)
+                                                .collect(Collectors.joining())));
     }
 
     private Optional<String> missingConsent(List<String> agreedDrops) {

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.storage.schema;
 
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -7,10 +10,15 @@ import java.util.Optional;
 /** The new stages of a graph that take over the topics of dropped ones, and where they may start. */
 public final class Replacements {
     private final JobSchema before;
+    private final List<String> runningOutputs;
     private final JobSchema after;
+    private final Job job;
     private final Map<String, StartKind> starts;
 
-    Replacements(JobSchema before, JobSchema after, Map<String, StartKind> starts) {
+    Replacements(
+            JobSchema before, List<String> runningOutputs, JobSchema after, Job job, Map<String, StartKind> starts) {
+        this.runningOutputs = runningOutputs;
+        this.job = job;
         this.before = before;
         this.after = after;
         this.starts = starts;
@@ -21,7 +29,8 @@ public final class Replacements {
         StartKind start = starts.getOrDefault(stage, StartKind.EARLIEST);
         return candidatesFor(stage).stream().findFirst().filter(old -> switch (start) {
             case EARLIEST -> false;
-            case FIXED -> keptAfterBoth(old, stage).isPresent();
+            case FIXED ->
+                keptAfterBoth(old, stage).isPresent() || outputRepeatedBy(stage).isPresent();
             case MOVING, RESUME -> true;
         });
     }
@@ -75,10 +84,44 @@ public final class Replacements {
                             .formatted(candidates, now.topic()));
         }
         return keptAfterBoth(old, stage)
-                .filter(_ -> start == StartKind.EARLIEST)
                 .map(kept ->
                         "would send stage %1$s the records of %2$s that it has had from stage %3$s already. Give --start %2$s=resume, or give %1$s a new name to start it empty"
-                                .formatted(kept, now.topic(), old));
+                                .formatted(kept, now.topic(), old))
+                .or(() -> outputRepeatedBy(stage)
+                        .map(output ->
+                                "would append to %1$s the results of all the records of %2$s that stage %3$s has processed, a second time. Give --start %2$s=resume, or write to a new output"
+                                        .formatted(output, now.topic(), old)))
+                .filter(_ -> start == StartKind.EARLIEST);
+    }
+
+    /**
+     * An output that the job writes already, and to which a stage would append if it read records again. Reading one side of a join
+     * again only fills that side, and an upsert takes the place of the one before it.
+     */
+    private Optional<String> outputRepeatedBy(String stage) {
+        return job.stages().stream()
+                .filter(writer -> sourcesReplayedTo(writer).contains(stage))
+                .flatMap(writer -> writer.outputs().stream())
+                .filter(output -> output.kind() == Output.Kind.APPENDS)
+                .map(Output::topic)
+                .filter(runningOutputs::contains)
+                .findFirst();
+    }
+
+    /** The sources of a stage's events, if each is asked to go back over a dropped stage's records. Otherwise there are none. */
+    private List<String> sourcesReplayedTo(Stage<?, ?> stage) {
+        if (!stage.isInternal()) {
+            StartKind start = starts.get(stage.name());
+            boolean goesBack = start == StartKind.EARLIEST || start == StartKind.FIXED;
+            return goesBack && !candidatesFor(stage.name()).isEmpty() ? List.of(stage.name()) : List.of();
+        }
+        List<List<String>> bySender = job.sendersTo(stage).stream()
+                .filter(sender -> !stage.takesOnlyRowsFrom(sender))
+                .map(this::sourcesReplayedTo)
+                .toList();
+        return bySender.contains(List.of())
+                ? List.of()
+                : bySender.stream().flatMap(List::stream).distinct().toList();
     }
 
     /** The dropped stages with a new stage's topic. Those that led to the same kept stage count before all others. */

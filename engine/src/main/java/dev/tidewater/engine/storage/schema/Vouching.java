@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 public final class Vouching {
     private final CodecHistory history;
     private final List<JobSchema> writers;
+    private final List<Checkpoint> checkpoints;
     private final List<Checkpoint> noted;
     private final ToIntFunction<Checkpoint> stageOf;
 
@@ -29,6 +30,7 @@ public final class Vouching {
             ToIntFunction<Checkpoint> stageOf) {
         this.history = history;
         this.writers = writers;
+        this.checkpoints = checkpoints;
         this.noted =
                 checkpoints.stream().filter(part -> !part.notes().isEmpty()).toList();
         this.stageOf = stageOf;
@@ -36,11 +38,19 @@ public final class Vouching {
 
     /** Why some code needs a word that it lacks, if it does. It must have the writers' stages. */
     public Optional<String> doubtAbout(Code code) {
+        boolean followsOtherCode = !writers.isEmpty()
+                && !code.build().isEmpty()
+                && !history.builds().contains(code.build());
         return history.doubtAbout(code, writers)
+                .or(() -> Sides.doubtAbout(code.schema(), this::isKept).filter(_ -> followsOtherCode))
                 .or(() -> IntStream.range(0, code.schema().stages().size())
                         .mapToObj(stage -> doubtAboutUndeclared(code, stage))
                         .flatMap(Optional::stream)
                         .findFirst());
+    }
+
+    private boolean isKept(int stage) {
+        return checkpoints.stream().anyMatch(part -> stageOf.applyAsInt(part) == stage);
     }
 
     /** What a check has against some code. An obstacle that no word removes comes first, and otherwise every word that is needed. */

@@ -490,6 +490,11 @@ public final class RangeProcessor {
         if (blockage.isResting()) {
             return false;
         }
+        if (timers != null
+                && workshop.committer().hasRoom()
+                && timers.dropLeftovers(input.lazyWatermark().atMost(), EVENTS_PER_TURN)) {
+            return true;
+        }
         long wallMillis = nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
             long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
@@ -646,7 +651,9 @@ public final class RangeProcessor {
         }
         Timer timer = due.get().timer();
         CachedKey key = cache.key(due.get().key());
-        if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()))) {
+        boolean isForbidden = !workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()));
+        Optional<String> skipWaits = isForbidden ? whySkipWaits(timer) : Optional.empty();
+        if (isForbidden && !(skipWaits.isPresent() && workshop.skips().allowsAnotherTry(siteOf(due.get())))) {
             return skipOrBlock(key, due.get());
         }
         switch (window.fire(key, due.get(), nowMillis)) {
@@ -688,8 +695,15 @@ public final class RangeProcessor {
                     replace(key, due.get(), found);
                     return true;
                 }
-                return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
+                return block(
+                        siteOf(due.get()),
+                        "for " + timer + " the function threw " + error
+                                + skipWaits.map("; "::concat).orElse(""),
+                        error);
             }
+        }
+        if (isForbidden) {
+            spendSkipsOf(siteOf(due.get()));
         }
         window.endTurn(key, true);
         load.count(key.hash());
@@ -704,7 +718,7 @@ public final class RangeProcessor {
         }
         TimerSuccessor successor =
                 TimerSuccessor.of(due.timer(), homeStage(), skip.get().deadLetter());
-        Optional<String> lack = successor.lackOfLevel(workshop.facilities().features());
+        Optional<String> lack = whySkipWaits(due.timer());
         if (lack.isPresent()) {
             return block(site, lack.get(), null);
         }
@@ -714,8 +728,17 @@ public final class RangeProcessor {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         replace(key, due, successor.timer());
-        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
+        spendSkipsOf(site);
         return true;
+    }
+
+    private Optional<String> whySkipWaits(Timer timer) {
+        return TimerSuccessor.of(timer, homeStage(), false)
+                .lackOfLevel(workshop.facilities().features());
+    }
+
+    private void spendSkipsOf(CallSite site) {
+        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
     }
 
     private Stage<?, ?> homeStage() {

@@ -114,6 +114,21 @@ final class RangeTimers {
                 : watermark;
     }
 
+    /**
+     * Deletes the timers in event time that a stage had set before it became a join. They would never fire, and so would hold the
+     * watermark back for good. Returns whether more may be due.
+     */
+    boolean dropLeftovers(long watermark, int most) {
+        for (int dropped = 0; dropped < most; dropped++) {
+            Optional<KeyedTimer> first = join == null ? Optional.empty() : eventTime.firstDue(watermark);
+            if (first.isEmpty() || JoinTimer.of(first.get().timer()).isPresent()) {
+                return false;
+            }
+            onFired(cache.key(first.get().key()), first.get());
+        }
+        return true;
+    }
+
     /** Whether one of a key's timers may fire before an event that has this watermark and time. */
     boolean mayHaveDue(CachedKey key, long watermark, long nowMillis) {
         return mayHaveEventTimeDue(key, watermark)

@@ -67,6 +67,12 @@ public final class Skips {
         return find(site).isPresent() || hangAt(site).isPresent();
     }
 
+    /** Whether a call was to be skipped only because it failed, so that it may be made again while its skip waits. */
+    boolean allowsAnotherTry(CallSite site) {
+        return hangAt(site).isEmpty()
+                && find(site).filter(skip -> !skip.force()).isPresent();
+    }
+
     boolean forbidsAhead(CallSite site) {
         return find(site).isPresent()
                 || hungCalls.stream()

@@ -37,7 +37,7 @@ class GraphDiffTest {
     void itListsWhatIsKeptNewAndDropped() {
         Job next = job(pipeline -> counted("again", counted("other", pipeline.from(reading("in")))));
 
-        assertThat(diff(COUNTING, next).parts(List.of("out", "old")))
+        assertThat(diff(COUNTING, next).parts())
                 .isEqualTo(new GraphDiff.Parts(
                         List.of("stage in, which reads in", "output out"),
                         List.of("state other of stage in", "stage again", "state again of stage again"),
@@ -51,12 +51,34 @@ class GraphDiffTest {
 
         assertThat(diff(COUNTING, renamed).obstacle(List.of("in")).orElseThrow())
                 .contains("named(\"in\")", "--start in=WHERE");
-        assertThat(diff(COUNTING, renamed, Map.of("new", StartKind.EARLIEST))
+        assertThat(diff(COUNTING, renamed, Map.of("new", StartKind.RESUME))
                         .obstacle(List.of())
                         .orElseThrow())
                 .endsWith("give --drop in");
-        assertThat(diff(COUNTING, renamed, Map.of("new", StartKind.EARLIEST)).obstacle(List.of("in")))
+        assertThat(diff(COUNTING, renamed, Map.of("new", StartKind.RESUME)).obstacle(List.of("in")))
                 .isEmpty();
+    }
+
+    @Test
+    void aTopicIsReadAgainOnlyWhereNoResultIsAppendedTwice() {
+        Function<Output<String, String>, Job> writing =
+                output -> reading("in").named("new").writing(output).process((_, _, _) -> {});
+        Map<String, StartKind> earliest = Map.of("new", StartKind.EARLIEST);
+        Job refilled = job(pipeline -> met(pipeline.from(reading("in").named("new")), pipeline.from(reading("b"))));
+
+        assertThat(obstacle(COUNTING, writing.apply(OUT), earliest))
+                .contains("would append to out", "write to a new output");
+        assertThat(List.of(
+                        writing.apply(Output.appends("fresh", Codecs.STRING, Codecs.STRING)),
+                        writing.apply(Output.upserts("out", Codecs.STRING, Codecs.STRING)),
+                        refilled))
+                .allSatisfy(next -> {
+                    assertThat(obstacle(COUNTING, next, earliest)).isEmpty();
+                    assertThat(diff(COUNTING, next, Map.of("new", StartKind.FIXED))
+                                    .replacements()
+                                    .predecessorOf("new"))
+                            .isEmpty();
+                });
     }
 
     @Test
@@ -138,6 +160,27 @@ class GraphDiffTest {
     }
 
     @Test
+    void norThoseOfAnOperatorThatIsGone() {
+        Job running = joiningCounts("priced", "rows", "counts");
+
+        assertThat(obstacle(running, joiningCounts("priced", "rows", "others"), Map.of()))
+                .contains("the rows from stage counts", "Give the join a new name", "--start rows=earliest");
+        assertThat(obstacle(running, joiningCounts("renamed", "again", "others"), Map.of("again", StartKind.EARLIEST)))
+                .isEmpty();
+    }
+
+    private static Job joiningCounts(String join, String source, String counter) {
+        return job(pipeline -> joined(
+                join,
+                pipeline.from(reading("in")),
+                pipeline.from(reading("rows").named(source))
+                        .keyBy(value -> value, Codecs.STRING, Codecs.STRING)
+                        .reduce(counter, String::concat)
+                        .byKey()
+                        .asTable()));
+    }
+
+    @Test
     void norDoesAJoinAsOf() {
         Function<String, Job> asOf = table -> job(pipeline -> pipeline.from(timed("in"))
                 .byKey()
@@ -200,6 +243,13 @@ class GraphDiffTest {
 
         assertThat(obstacle(running, erasing, Map.of())).contains("an erasure would miss the timers");
         assertThat(obstacle(erasing, erasing, Map.of())).isEmpty();
+        Job ordered = job(pipeline -> pipeline.from(timed("in"))
+                .keyBy(value -> value, Codecs.STRING, Codecs.STRING)
+                .inTimeOrder()
+                .process("f", withTimers));
+        assertThat(obstacle(ordered, erasing, Map.of()))
+                .as("an import could not convert the records that are held")
+                .endsWith("Give the function a new name to start it empty");
         assertThat(obstacle(running, processing("g", withTimers, true), Map.of()))
                 .isEmpty();
         assertThat(obstacle(processing("f", plain, false), processing("f", plain, true), Map.of()))
@@ -275,7 +325,7 @@ class GraphDiffTest {
     }
 
     private static GraphDiff diff(Job running, Job next, Map<String, StartKind> starts) {
-        return new GraphDiff(JobSchema.of(running, List.of()), next, starts);
+        return new GraphDiff(JobSchema.of(running, List.of()), List.of("out", "old"), next, starts);
     }
 
     /** With consent to every drop. */
