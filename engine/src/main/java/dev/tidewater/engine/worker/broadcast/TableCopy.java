@@ -9,9 +9,13 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.time.JobClock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -38,9 +42,12 @@ final class TableCopy<K, V> {
 
     private final BroadcastTable<K, V> table;
     private final Ports ports;
+    private final JobClock clock;
     private final Runnable wake;
     private final Backoff describing;
     private final Refill refill = new Refill();
+    private final RevivedRows revived = new RevivedRows();
+    private final List<BroadcastPast.Table> unchecked = new ArrayList<>();
     private @Nullable Load load;
 
     /** Why the last load was given up, until a later one has come to its end. */
@@ -48,7 +55,13 @@ final class TableCopy<K, V> {
 
     private long wantedNanos;
 
-    TableCopy(BroadcastTable<K, V> table, Ports ports, Runnable wake) {
+    /** Whether lookups wait for an operator to send records, and when that last ended. */
+    private boolean awaitsMending;
+
+    private long mendedMillis = Long.MIN_VALUE;
+
+    TableCopy(BroadcastTable<K, V> table, Ports ports, JobClock clock, Runnable wake) {
+        this.clock = clock;
         this.table = table;
         this.ports = ports;
         this.wake = wake;
@@ -58,7 +71,8 @@ final class TableCopy<K, V> {
     void start() {
         wantedNanos = ports.loop().nanos();
         describing.<Log.TopicInfo>persist(then -> ports.log().describeTopic(table.topic(), then), topic -> {
-            new Load(topic, new RowIndex<>(topic.partitions(), MAX_HELD_BYTES), new long[topic.partitions()]).start();
+            RowIndex<K, V> index = new RowIndex<>(topic.partitions(), MAX_HELD_BYTES);
+            new Load(topic, new TableHistory<>(index), new long[topic.partitions()]).start();
         });
     }
 
@@ -80,14 +94,67 @@ final class TableCopy<K, V> {
     }
 
     /** Only a call that was parked across the end of a load can find none that is whole. */
-    BroadcastTable.Rows<K, V> rows(Consumer<RuntimeException> onRefusal) {
-        if (load == null || load.confirmedNanos == Long.MIN_VALUE) {
+    DecodedRows<K, V> rows(Consumer<RuntimeException> onRefusal) {
+        if (!isShown()) {
             RuntimeException refusal =
                     new IllegalStateException("the broadcast table " + table.topic() + " is being read again");
             onRefusal.accept(refusal);
             throw refusal;
         }
-        return load.decoded.forCall(onRefusal);
+        return shown().decoded;
+    }
+
+    boolean isShown() {
+        return load != null && load.confirmedNanos != Long.MIN_VALUE;
+    }
+
+    boolean hasTopicOf(BroadcastPast.Table recorded) {
+        return recorded.topic().equals(table.topic());
+    }
+
+    /** Whether it shows the very topic that a range has recorded. */
+    boolean continues(BroadcastPast.Table recorded) {
+        return recorded.topicId().equals(shown().topic.id());
+    }
+
+    long mendedMillis() {
+        return mendedMillis;
+    }
+
+    /** Tells it what a range that begins has recorded. It checks its rows against that at the next confirmed end. */
+    void recall(BroadcastPast.Table recorded) {
+        if (!unchecked.contains(recorded)) {
+            unchecked.add(recorded);
+        }
+        var _ = covers(ports.loop().nanos());
+    }
+
+    boolean hasChecked(BroadcastPast.Table recorded) {
+        return !unchecked.contains(recorded);
+    }
+
+    BroadcastPast.Table recordAt(long millis) {
+        return shown().history.recordAt(table.topic(), shown().topic.id(), millis);
+    }
+
+    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
+        return shown().history.advance(recorded, millis);
+    }
+
+    long latestChangeMillis() {
+        return isShown() ? shown().history.latestMillis() : clock.nowMillis();
+    }
+
+    boolean mayHaveChangedBetween(long millis, long laterMillis) {
+        if (isShown() && shown().confirmedMillis >= laterMillis) {
+            return shown().history.mayHaveChangedBetween(millis, laterMillis);
+        }
+        var _ = covers(ports.loop().nanos());
+        return true;
+    }
+
+    private Load shown() {
+        return Objects.requireNonNull(load);
     }
 
     Stream<Problem> problems() {
@@ -105,6 +172,7 @@ final class TableCopy<K, V> {
     private final class Load implements TableReader.Owner<K, V> {
         private final Log.TopicInfo topic;
         private final List<TableReader<K, V>> readers;
+        private final TableHistory<K, V> history;
         private final RowIndex<K, V> index;
 
         /** How far earlier passes have come in each partition. */
@@ -124,19 +192,24 @@ final class TableCopy<K, V> {
         private List<Log.Extent> ends = List.of();
 
         private long askedNanos;
+        private long askedMillis;
+        private long confirmedMillis;
 
-        Load(Log.TopicInfo topic, RowIndex<K, V> index, long[] passedOffsets) {
+        Load(Log.TopicInfo topic, TableHistory<K, V> history, long[] passedOffsets) {
             this.topic = topic;
-            this.index = index;
+            this.history = history;
+            this.index = history.index();
             this.passedOffsets = passedOffsets;
             this.readers = IntStream.range(0, topic.partitions())
                     .mapToObj(i -> new TableReader<>(table, new Partition(table.topic(), i, topic.id()), ports, this))
                     .toList();
-            this.decoded = new DecodedRows<>(table, index);
+            this.decoded = new DecodedRows<>(table, history);
+            history.growTo(topic.partitions());
         }
 
         void start() {
             load = this;
+            revived.onLoad(topic.id());
             readers.forEach(TableReader::read);
             confirmIfWanted();
             checkLater();
@@ -162,12 +235,15 @@ final class TableCopy<K, V> {
         }
 
         Optional<Problem> lingeringRow() {
-            String text = "%s was deleted under other bytes or in another partition, so it will come back when Kafka"
-                    + " removes that tombstone. Send a tombstone to %s. Keys with such rows: %d";
-            return index.lingeringRow()
+            String text = "%s was deleted under other bytes or in another partition, so Kafka will keep it for"
+                    + " longer than that tombstone. Send a tombstone to %s. Keys with such rows: %d";
+            return index.lingering()
+                    .rows()
+                    .findFirst()
                     .filter(_ -> confirmedNanos != Long.MIN_VALUE)
                     .map(row -> InputProblem.BROADCAST_ROW_LINGERS.of(
-                            table.topic(), text.formatted(row, row.address(), index.lingeringKeys())));
+                            table.topic(),
+                            text.formatted(row, row.address(), index.lingering().count())));
         }
 
         void confirmIfWanted() {
@@ -179,11 +255,27 @@ final class TableCopy<K, V> {
 
         @Override
         public void onRow(Row<K, V> row) {
-            switch (index.apply(row, row.offset < passedOffsets[row.partition])) {
+            boolean isRepeat = row.offset < passedOffsets[row.partition];
+            if (!isRepeat) {
+                history.add(revived.include(row) ? row.lostTombstone() : row, clock.highestMillis());
+            }
+            apply(row, isRepeat);
+            if (revived.include(row) && isCurrent()) {
+                apply(row.lostTombstone(), isRepeat);
+            }
+        }
+
+        private void apply(Row<K, V> row, boolean isRepeat) {
+            switch (index.apply(row, isRepeat)) {
                 case TAKEN -> {}
                 case NEEDS_RELOAD -> reload();
-                case TOO_LARGE -> giveUp(TOO_LARGE);
+                case TOO_LARGE -> awaitMending(TOO_LARGE);
             }
+        }
+
+        @Override
+        public void onGap(int partition, long untilOffset) {
+            history.onGap(partition, untilOffset);
         }
 
         @Override
@@ -198,18 +290,32 @@ final class TableCopy<K, V> {
 
         @Override
         public void reload() {
-            load = null;
+            end();
             TableCopy.this.start();
         }
 
         @Override
         public void giveUp(String why) {
-            load = null;
+            end();
             objection = Optional.of(why);
             ports.loop().schedule(RELOAD_PAUSE, TableCopy.this::start);
         }
 
+        private void end() {
+            if (isShown() && unchecked.isEmpty()) {
+                // The next load may find fewer tombstones.
+                unchecked.add(recordAt(confirmedMillis));
+            }
+            load = null;
+        }
+
+        private void awaitMending(String why) {
+            awaitsMending = true;
+            giveUp(why);
+        }
+
         private void confirm() {
+            askedMillis = clock.lowestMillis();
             long nowNanos = ports.loop().nanos();
             AllOf<Log.Extent> all = new AllOf<>(readers.size(), result -> {
                 if (isCurrent()) {
@@ -243,13 +349,18 @@ final class TableCopy<K, V> {
             }
             long[] offsets = readers.stream().mapToLong(TableReader::offset).toArray();
             if (index.rowBytes() > MAX_BYTES) {
-                giveUp(TOO_LARGE);
+                awaitMending(TOO_LARGE);
             } else if (!index.endPass()) {
-                new Load(topic, index, offsets).start();
+                history.onAnotherPass();
+                new Load(topic, history, offsets).start();
+            } else if (revived.findIn(index, unchecked)) {
+                reload();
             } else {
-                refill.objectionTo(topic.id(), Arrays.stream(offsets).anyMatch(end -> end > 0), index.rowCount())
+                revived.objectionTo(index, unchecked, readers.stream().anyMatch(TableReader::hasMetGaps))
+                        .or(() -> refill.objectionTo(
+                                topic.id(), unchecked, index.rowCount(), history.endsWithTombstone()))
                         .or(this::strandedRow)
-                        .ifPresentOrElse(this::giveUp, this::publish);
+                        .ifPresentOrElse(this::awaitMending, () -> publish(offsets));
             }
         }
 
@@ -262,7 +373,12 @@ final class TableCopy<K, V> {
                     : Optional.empty();
         }
 
-        private void publish() {
+        private void publish(long[] offsets) {
+            history.onConfirmed(offsets, askedMillis);
+            confirmedMillis = askedMillis;
+            mendedMillis = awaitsMending ? clock.nowMillis() : mendedMillis;
+            awaitsMending = index.obstacle().isPresent();
+            unchecked.clear();
             isFollowing = true;
             ends = List.of();
             confirmedNanos = askedNanos;
@@ -280,7 +396,7 @@ final class TableCopy<K, V> {
                 offsets[i] = Math.max(offsets[i], readers.get(i).offset());
             }
             index.onGrowth();
-            Load next = new Load(grown, index, offsets);
+            Load next = new Load(grown, history, offsets);
             next.isFollowing = true;
             next.start();
         }
@@ -300,6 +416,8 @@ final class TableCopy<K, V> {
             } else if (hasGrown || index.isOutdatedByItsCodec()) {
                 reload();
             } else {
+                // That bounds the time of a change whose timestamp is wrong.
+                var _ = covers(ports.loop().nanos());
                 checkLater();
             }
         }
