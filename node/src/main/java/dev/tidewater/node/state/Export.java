@@ -140,6 +140,7 @@ final class Export {
             out.writeNumberField("grown_to", place.input().growths().getLast().partitions());
         }
         ExportedPast.write(place.input().past(), out);
+        ExportedPast.writeBroadcast(part.broadcastPast(), out);
         if (part.source().allUnreadSinceMillis() != 0) {
             out.writeNumberField("unread_since", part.source().allUnreadSinceMillis());
         }

@@ -66,6 +66,7 @@ final class ExportedRanges implements StartPositions {
         Range range = new Range(stage.idOf((int) partition), whole.slice());
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
+                        .withBroadcastPast(ExportedPast.readBroadcast(line))
                         .withReadEnds(readEndsOf(line))
                         .withUnreadSince(line.optionalNumber("unread_since").orElse(0), 0)
                         .stoppingBefore(futureRecordsOf(line))

@@ -26,6 +26,7 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellWriter;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.OneFile;
@@ -50,6 +51,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -257,6 +259,14 @@ class ImportTest {
                 .containsAll(lines.stream()
                         .filter(line -> line.contains("\"range\""))
                         .toList());
+    }
+
+    @Test
+    void whatARangeKnowsOfItsBroadcastTablesComesBack() throws IOException {
+        byte[] past = BroadcastPast.FORMAT.encode(new BroadcastPast(1, 2, List.of(), 3, 4, 5, List.of()));
+
+        theNotesOnUndeclaredStateAndThePastOfAnInputComeBack(
+                "'broadcast':'" + Base64.getEncoder().encodeToString(past) + "','ahead':[]");
     }
 
     @ParameterizedTest

@@ -7,9 +7,11 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -23,7 +25,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BroadcastBacklogTest extends StagedPrices {
     private static final long DAY_MILLIS = 86_400_000;
 
+    private final List<String> requests;
+
     BroadcastBacklogTest() {
+        List<String> asked = new ArrayList<>();
+        Service<String, Boolean> audit = Service.of("audit", asked::add);
+        requests = asked;
         super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                 .readingBroadcast(PRICES)
                 .writing(COUNTS)
@@ -46,6 +53,10 @@ class BroadcastBacklogTest extends StagedPrices {
                                             .mapToLong(row -> Long.parseLong(row.getValue()))
                                             .sum();
                                 case "needed" -> Long.parseLong(rows.get(key).orElseThrow());
+                                case "audited" -> {
+                                    var _ = context.call(audit, key);
+                                    yield Long.parseLong(rows.get(key).orElseThrow());
+                                }
                                 case "checked" ->
                                     Long.parseLong(rows.get(key).orElseThrow(() -> new BadRecordException("no price")));
                                 default -> priceOf(rows.get(key));
@@ -236,6 +247,17 @@ class BroadcastBacklogTest extends StagedPrices {
         });
 
         assertHealthyWith(9L, 9L, 1L);
+    }
+
+    @Test
+    void aCallThatIsMendedThatWayAsksItsServiceOnce() {
+        during(Outage.RESTART, () -> {
+            use("audited");
+            price("audited", "9");
+        });
+
+        assertHealthyWith(9L);
+        assertThat(requests).containsExactly("audited");
     }
 
     @ParameterizedTest

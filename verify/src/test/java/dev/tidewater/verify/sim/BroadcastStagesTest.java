@@ -10,10 +10,16 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +41,7 @@ class BroadcastStagesTest {
             Flow<String, String> events = pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                     .eventTime(
                             EventTime.<String>ofRecords(Duration.ofSeconds(2)).lateTo("late")));
+            events = events.filter(value -> !value.equals("tick"));
             Flow<String, String> before = switch (shape) {
                 case KEY_BY -> passed(rekeyed(events));
                 case WINDOW -> windowed(events.byKey());
@@ -92,7 +99,7 @@ class BroadcastStagesTest {
 
     @Test
     void keysFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes() {
-        Staged job = sendThroughTwoPartitions("ann", "bob");
+        Staged job = sendThroughTwoPartitions(20, "ann", "bob");
 
         assertThat(job.problems()).isEmpty();
         assertThat(job.counts()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
@@ -100,7 +107,7 @@ class BroadcastStagesTest {
 
     @Test
     void itAsksIfAKeyCannotBothHaveTheRowOfItsTimeAndNotGoBack() {
-        Staged job = sendThroughTwoPartitions("ann", "ann");
+        Staged job = sendThroughTwoPartitions(20, "ann", "ann");
         Remedy.OrderJoin byStamps = new Remedy.OrderJoin("passed", JoinOrder.STAMPS);
         assertThat(job.counts()).containsExactly(1L, 2L);
         assertThat(job.problems().toString()).contains(byStamps.command());
@@ -110,7 +117,60 @@ class BroadcastStagesTest {
         assertThat(job.counts()).containsExactly(1L, 2L, 1L, 2L);
     }
 
-    private static Staged sendThroughTwoPartitions(String... newKeys) {
+    @Test
+    void soItDoesIfTheKeysEventsAreOnlySecondsApart() {
+        Staged job = sendThroughTwoPartitions(3, "ann", "ann");
+
+        KnownBug.expectFailure(
+                "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 2L));
+    }
+
+    @Test
+    void aWindowSeesTheRowsOfTheEventThatClosedItThoughThatNeverReachedItsStage() {
+        Staged job = new Staged(Shape.KEY_BY_AND_WINDOW);
+        job.start();
+        job.during(StagedPrices.Outage.PAUSE, () -> {
+            job.pass(20);
+            job.write(StagedCounts.INPUT, "key", "tick", 0);
+            job.price("key", "2");
+        });
+
+        KnownBug.expectFailure("KN4b", "[2L]", () -> assertThat(job.counts()).containsExactly(1L));
+    }
+
+    @Test
+    void aStageThatResumesAnotherDoesNotTakeItsBacklogForABackfill() {
+        StagedChange job = new StagedChange(pricingIn("old"), pricingIn("old"));
+        job.send(StagedJoin.ROWS, "key", "1");
+        job.start(1);
+        job.send("uses", "ann", "");
+        job.await("the first bill", () -> !job.bills.isEmpty());
+        InputStarts resume = new InputStarts(Map.of("uses", new StartAt.Resume()), Optional.empty());
+        job.offer(pricingIn("new"), List.of("old"), resume, List.of("heir"));
+        for (int millis = 0; millis < 60_000 && !job.hasChanged(); millis++) {
+            job.world.timeline().runFor(Timeline.MILLIS);
+        }
+        assertThat(job.hasChanged()).isTrue();
+        Runnable wake = job.cluster.workers().getLast().loop().pause();
+        job.send("uses", "ann", "");
+        job.world.timeline().runFor(1_000 * Timeline.MILLIS);
+        job.send(StagedJoin.ROWS, "key", "2");
+        job.world.timeline().runFor(1_000 * Timeline.MILLIS);
+        wake.run();
+        job.await("the last bill", () -> job.bills.size() == 2);
+
+        assertThat(job.bills).containsExactly("1", "1");
+    }
+
+    private static Job pricingIn(String stage) {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(Job.reading("uses", Codecs.STRING, Codecs.STRING).named(stage))
+                .join(StagedPrices.PRICES, _ -> "key", (_, row) -> row.orElse("none"))
+                .to(StagedChange.BILLS);
+        return pipeline.job();
+    }
+
+    private static Staged sendThroughTwoPartitions(int pauseSeconds, String... newKeys) {
         Staged job = new Staged(Shape.KEY_BY);
         job.cluster.kafka().grow(StagedCounts.INPUT, 2);
         job.startOneWorker();
@@ -125,7 +185,7 @@ class BroadcastStagesTest {
                                             .findFirst()
                                             .orElseThrow(),
                                     newKeys[partition]));
-                    job.pass(20);
+                    job.pass(pauseSeconds);
                     job.price("key", price);
                 }));
         return job;

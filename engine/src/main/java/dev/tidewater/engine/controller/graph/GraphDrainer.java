@@ -281,6 +281,7 @@ public final class GraphDrainer {
                         .flatMap(stage -> stage.getValue().stream())
                         .map(part -> Checkpoint.empty(part.epoch(), part.range(), 0)
                                 .withSource(part.source())
+                                .withBroadcastPast(part.broadcastPast())
                                 .withAdded(part.added()))
                         .toList());
         if (drain.closings().stream().anyMatch(part -> PreloadOffsets.contains(part.offset()))) {

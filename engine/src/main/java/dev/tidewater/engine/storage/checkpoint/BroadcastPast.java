@@ -3,6 +3,7 @@ package dev.tidewater.engine.storage.checkpoint;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.WireFormat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +27,9 @@ public record BroadcastPast(
         @Field(5) long sentAfterMillis,
         @Field(6) long earlyMillis,
         @Field(7) List<Table> tables) {
+    /** As exports have it. */
+    public static final WireFormat<BroadcastPast> FORMAT = new WireFormat<>(BroadcastPast.class, 1);
+
     public record Lead(@Field(1) Slice slice, @Field(2) long reachedMillis) {}
 
     /** @param prefixes the table as it was at that time, by partition */
