@@ -578,5 +578,30 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TP3](bugs/bug-TP3-join-beside-a-self-join.md). A join could not be dropped under load if its stream also fed another join's table
 - [TU1](bugs/bug-TU1-equal-records-apart.md). `savepoint translate` could take a resent record for its first copy
 - [TU3](bugs/bug-TU3-import-advised-for-held-records.md). PB10's refusal advised a stop and an import that could not work
+- [BT1](bugs/bug-BT1-broadcast-row-outlives-its-tombstone.md). A broadcast row comes back when Kafka removes a tombstone that had other bytes
+- [BT2](bugs/bug-BT2-broadcast-topic-created-again.md). Events can meet a broadcast table whose topic has been created again and is not yet filled
+- [CH6](bugs/bug-CH6-explicit-start-reads-again.md). A stage that replaced another repeated its results if no kept stage followed
+- [CK1](bugs/bug-CK1-expiry-goes-by-the-clock.md). `--keep-savepoints` deleted newer savepoints after the clock went back
+- [CK2](bugs/bug-CK2-clock-ahead-undoes-a-rescale.md). A schedule undid a confirmed rescale after the clock was briefly ahead
+- [CK3](bugs/bug-CK3-no-dial-after-the-clock-goes-back.md). A node did not dial Kafka again after its clock was set back
+- [CT1](bugs/bug-CT1-reset-splits-a-transaction.md). `reset-input --to latest` dropped the first half of a transaction
+- [CT2](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md). A rejected Kafka login counted as "the topic is gone"
+- [CT3](bugs/bug-CT3-deletion-takes-the-note-of-a-copy.md). Deleting a savepoint deleted the notes of its `copy-unread`
+- [CT4](bugs/bug-CT4-damaged-copy-and-lost-stop.md). A damaged copy of the control log, or a lost note of a stop, was never mended
+- [CT5](bugs/bug-CT5-queue-of-moves-refuses-a-drain.md). The limit on waiting moves also refused `drain`
+- [CT6](bugs/bug-CT6-offline-journal-keeps-workers-out.md). One offline partition of the journal kept a worker from joining
+- [CT7](bugs/bug-CT7-certs-directory-is-open.md). `certs` made its directory with mode 0755
+- [EA1](bugs/bug-EA1-checks-eased-after-failures.md). Some checks had been eased after they failed
+- [FL4](bugs/bug-FL4-each-failover-reads-the-outputs-again.md). Each failover after an election reads the outputs' last minutes again
+- [GL1](bugs/bug-GL1-rows-of-a-replaced-operator.md). A kept join kept the rows of an operator that was replaced
+- [GL2](bugs/bug-GL2-dropped-timers-in-a-later-join.md). Timers that one change dropped stopped the windows behind a join that the next one added
+- [KN4](bugs/bug-KN4-broadcast-has-only-latest-rows.md). After a pause, a broadcast table prices events by a later change
+- [KN9](bugs/bug-KN9-missed-growth.md). A new job could miss that its table had grown
+- [KN25](bugs/bug-KN25-brokers-cpu-with-shifted-clocks.md). Brokers seemed to use much processor time because clocks were shifted
+- [PB4](bugs/bug-PB4-swapped-sides-of-one-topic.md). An upgrade could swap a join's sides if both came from one topic
+- [TU4](bugs/bug-TU4-skip-waits-at-level-one.md). At feature level 1, a skip of an operator's timer blocked even mended code
+- [TV1](bugs/bug-TV1-time-behind-an-open-transaction.md). `--start TIME` counted older events if a transaction was open
+- [UP1](bugs/bug-UP1-closed-enum-constant.md). A constant that a proto2 enum lacked was read as the enum's first
+- [UP2](bugs/bug-UP2-protobuf-gaps.md). Protobuf in a registry gave wrong values in three more ways
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).
