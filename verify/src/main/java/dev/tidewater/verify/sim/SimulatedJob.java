@@ -7,6 +7,8 @@ import java.util.function.LongFunction;
 enum SimulatedJob {
     /** One stage, with every kind of state, and reads. */
     LEDGER(LedgerSimulation::new),
+    /** The ledger's input then gains a partition, which the job follows by itself or on the operator's word. */
+    GROWN_LEDGER(LedgerSimulation::ofGrowth),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
     /** Some of the ledger's output partitions stall through moves and failovers, and all other results must come out meanwhile. */
@@ -52,6 +54,8 @@ enum SimulatedJob {
     GROWING_JOINS(seed -> new JoinSimulation(seed, JoinSimulation.Twist.GROWTH)),
     /** Upgrades add and drop stages, timers, an input and outputs. */
     GRAPHS(GraphSimulation::new),
+    /** A random chain of operators runs undisturbed, and again through backlogs, growths, changes of its graph and restores. */
+    TWINS(TwinsSimulation::new),
 
     /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
     TABLES(TableSimulation::new),

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -231,14 +232,29 @@ class LostTailsTest extends StagedCounts {
     }
 
     @Test
+    void anOutputWhoseBrokerRejectsTheLoginIsWaitedForAndThenAskedLater() {
+        AtomicBoolean isDenied = new AtomicBoolean(true);
+        cluster.tap((_, ports) -> LogTap.denying(
+                ports,
+                (_, arguments) -> isDenied.get()
+                        && arguments != null
+                        && arguments[0] instanceof Partition partition
+                        && partition.topic().equals(COUNTS.topic())
+                        && arguments[arguments.length - 1] instanceof Consumer));
+        loseACommitWhileTheOutputIsOffline().run();
+        assertReported(AWAITED_OUTPUT);
+        assertThat(order(new Remedy.AcceptLoss()).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(60);
+
+        isDenied.set(false);
+        pass(60);
+
+        assertReported("lost the last commits in the journal of w1 (counts-0 has 1 of their records)");
+    }
+
+    @Test
     void aSoundJobGoesOnByItselfWhenTheAwaitedOutputIsBack() {
-        pass(4);
-        cluster.machines().forEach(Machine::losePower);
-        pass(2);
-        journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
-        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
-        cluster.machines().forEach(cluster::boot);
-        pass(90);
+        Runnable bringBack = restartAfterAnElectionWithTheOutputAway();
         assertReported(AWAITED_OUTPUT);
 
         bringBack.run();
@@ -247,6 +263,28 @@ class LostTailsTest extends StagedCounts {
 
         assertRight(3);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void aFailoverAfterAnElectionThatLostNothingDoesNotWaitForAnOutput() {
+        var _ = restartAfterAnElectionWithTheOutputAway();
+
+        KnownBug.expectFailure(
+                "KN24",
+                AWAITED_OUTPUT,
+                () -> assertThat(problems()).noneMatch(problem -> problem.contains(AWAITED_OUTPUT)));
+    }
+
+    /** Returns what brings the output back. */
+    private Runnable restartAfterAnElectionWithTheOutputAway() {
+        pass(4);
+        cluster.machines().forEach(Machine::losePower);
+        pass(2);
+        journals().forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+        Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
+        cluster.machines().forEach(cluster::boot);
+        pass(90);
+        return bringBack;
     }
 
     @Test

@@ -6,6 +6,8 @@ import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
+import dev.tidewater.verify.sim.twins.Disturbance;
+import dev.tidewater.verify.sim.twins.Step;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
@@ -97,6 +99,13 @@ class SimulationTest {
     }
 
     @Test
+    void theLedgerCountsEachEventOnceAfterItsInputHasGrown() {
+        Campaign campaign = Campaign.run(SimulatedJob.GROWN_LEDGER, 1, 12, CORES, _ -> {});
+
+        assertThat(campaign.failures()).isEmpty();
+    }
+
+    @Test
     void routineWorkOnBrokersNeedsNoOperator() {
         Campaign campaign = Campaign.run(SimulatedJob.MAINTENANCE, 1, 50, CORES, _ -> {});
 
@@ -146,6 +155,15 @@ class SimulationTest {
                 .isEmpty();
         assertThat(List.of(SaveSituation.GRAPH_CHANGED, SaveSituation.GRAPH_CHANGE_CALLED_OFF))
                 .allMatch(situation -> campaign.coverage().count(situation) > 0);
+    }
+
+    @Test
+    void aDisturbedJobGivesTheAnswersOfItsTwinAndOfABatch() {
+        Campaign campaign = Campaign.run(SimulatedJob.TWINS, 1, 40, CORES, _ -> {});
+
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(Stream.<Enum<?>>concat(Stream.of(Step.values()), Stream.of(Disturbance.values())))
+                .allMatch(mark -> campaign.coverage().count(mark) > 0);
     }
 
     @Test

@@ -7,10 +7,14 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One record of a broadcast table. Its key is decoded when it is read, and its value when a call first asks for that. */
@@ -82,6 +86,38 @@ final class Row<K, V> {
         this.identity = identify();
     }
 
+    private Row(Row<K, V> original, byte[] keyBytes, byte @Nullable [] valueBytes) {
+        this.table = original.table;
+        this.partition = original.partition;
+        this.offset = original.offset;
+        this.timestampMillis = original.timestampMillis;
+        this.keyBytes = keyBytes;
+        this.valueBytes = valueBytes;
+        this.isOversized = false;
+        this.identity = original.identity;
+    }
+
+    /** It serves only to name this record. */
+    Row<K, V> withoutValue() {
+        return new Row<>(this, keyBytes, new byte[0]);
+    }
+
+    /** Stands for a tombstone with other bytes that Kafka has removed. */
+    Row<K, V> lostTombstone() {
+        return new Row<>(this, Arrays.copyOf(keyBytes, keyBytes.length + 1), null);
+    }
+
+    BroadcastPast.Place place() {
+        return new BroadcastPast.Place(partition, offset);
+    }
+
+    /** Without those whose keys cannot be read. */
+    static <K, V> List<Row<K, V>> inKeyOrder(Stream<Row<K, V>> rows) {
+        return rows.filter(row -> row.identity.isDecoded())
+                .sorted(Comparator.comparing(Row::identity))
+                .toList();
+    }
+
     Identity identity() {
         return identity;
     }
@@ -93,6 +129,11 @@ final class Row<K, V> {
     /** Whether Kafka's compaction takes the two for records of one key. */
     boolean isCompactedWith(Row<K, V> other) {
         return partition == other.partition && Arrays.equals(keyBytes, other.keyBytes);
+    }
+
+    /** Whether a call could not tell the two apart. */
+    boolean readsAs(Row<K, V> other) {
+        return identity.equals(other.identity) && Arrays.equals(valueBytes, other.valueBytes);
     }
 
     int partitionBy(Partitioner partitioner, int partitions) {
