@@ -6,4 +6,4 @@
 - **Cause.** Any failure to list a subject's versions was taken for a refusal.
 - **Fix.** Only 400, 403, 404, 405, 501 and a closed connection are refusals, and only five times in a row, a second apart, between good answers. A first try waited after a closed connection too. That stopped a job whose registry lacks the route, which d85756c7 runs.
 - **Test.** `HttpSchemaRegistryTest`.
-- **Cost.** The output waits while the listing fails in another way, and five seconds before it first registers a key where listings are refused. A gateway that refuses five listings between good answers, and later serves them, can still move keys.
+- **Cost.** The output waits while the listing fails in another way, and five seconds before it first registers a key where listings are refused. Since [CL14](bug-CL14-key-id-registered-by-others.md), a job that has published a key needs no listing.

@@ -12,4 +12,4 @@ An erasure's held records have another type than those of `inTimeOrder()`.
 In that case the refusal offers only a new name.
 
 ## Test
-None for this wording.
+`GraphDiffTest.aFunctionCannotGainAnErasureThatWouldMissItsTimers`.

@@ -32,9 +32,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `Admissions.freeJournal` picks the lowest free partition even if that is offline.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
 - A lost note of a stop is not written again, and a flipped bit in the copy of the control log goes unnoticed.
-- An export drops `timeless` records and schema verdicts.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
-- A registry that refuses the listing of versions five times, and then stops refusing, can move an output's keys.
 - [KN5's question](../../docs/time.md#one-wrong-time) may be asked of a sound, sparse backlog that has one straggler.
 - Just after `order-join` goes from arrival to stamps, an event may get a later row.
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.

@@ -1,5 +1,8 @@
 package dev.tidewater.api;
 
+import java.util.List;
+import java.util.OptionalInt;
+
 /**
  * A codec whose records name a schema that another system keeps, such as a schema registry. No method may wait for that system. Until
  * it has answered, they throw an {@link UnknownSchemaException} that is {@linkplain UnknownSchemaException#isPending pending}.
@@ -18,6 +21,17 @@ public interface RemoteSchemaCodec<T> extends Codec<T> {
      */
     default RemoteSchemaCodec<T> keepingPublishedKeys(boolean areUpserts) {
         return this;
+    }
+
+    /**
+     * Tells the codec of an output's keys which ids the job has written them with, oldest first. It is to write the first whose
+     * schema has its key. This comes before {@link #requireOutputSchema}, and has no effect once that has returned.
+     */
+    default void onPublishedWith(List<Integer> schemaIds) {}
+
+    /** The id that {@link #encodeOutput} writes, for the job to record. It is asked only after {@link #requireOutputSchema} has returned. */
+    default OptionalInt outputSchemaId() {
+        return OptionalInt.empty();
     }
 
     @Override

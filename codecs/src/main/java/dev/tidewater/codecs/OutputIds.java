@@ -21,8 +21,48 @@ enum OutputIds {
     /** A gateway may refuse everything for a moment, so a refusal counts only if it recurs between answers. */
     private static final int LISTINGS = 5;
 
-    /** What stands before each key or value. Blocks. */
-    byte[] prefixOf(RegistryFormat<?> format, String subject, SchemaRegistry registry) throws IOException {
+    /**
+     * What stands before each key or value. Blocks.
+     *
+     * @param publishedIds those that the job has recorded for these keys. After a restore they may be another registry's
+     */
+    byte[] prefixOf(List<Integer> publishedIds, RegistryFormat<?> format, String subject, SchemaRegistry registry)
+            throws IOException {
+        for (int id : publishedIds) {
+            Optional<byte[]> path = publishedPath(id, format, subject, registry);
+            if (path.isPresent()) {
+                return RegistryFraming.concat(RegistryFraming.headerOf(id), path.get());
+            }
+        }
+        return chosen(format, subject, registry);
+    }
+
+    /** The job's own schemas come first, since it may lack the right to read a schema by its id. */
+    private static Optional<byte[]> publishedPath(
+            int id, RegistryFormat<?> format, String subject, SchemaRegistry registry) throws IOException {
+        if (registry.has(subject, format.schema()) && registry.idOf(subject, format.schema()) == id) {
+            return Optional.of(format.path());
+        }
+        SchemaText essence = format.essence();
+        if (registry.has(subject, essence) && registry.idOf(subject, essence) == id) {
+            return format.pathIn(essence);
+        }
+        try {
+            return pathUnder(id, format, registry);
+        } catch (IllegalArgumentException unreadable) {
+            return Optional.empty();
+        }
+    }
+
+    /** Empty unless the registry has a schema of that id, with the same key. */
+    private static Optional<byte[]> pathUnder(int id, RegistryFormat<?> format, SchemaRegistry registry)
+            throws IOException {
+        return registry.schemaOf(id)
+                .filter(earlier -> earlier.type().equals(format.type().name()))
+                .flatMap(format::pathIn);
+    }
+
+    private byte[] chosen(RegistryFormat<?> format, String subject, SchemaRegistry registry) throws IOException {
         for (int attempt = 0; attempt < LISTINGS; attempt++) {
             if (this == OF_THE_SCHEMA || registry.has(subject, format.schema())) {
                 return registered(format.schema(), format.path(), subject, registry);
@@ -43,9 +83,7 @@ enum OutputIds {
     private byte[] after(List<Integer> earlierIds, RegistryFormat<?> format, String subject, SchemaRegistry registry)
             throws IOException {
         for (int id : earlierIds) {
-            Optional<byte[]> path = registry.schemaOf(id)
-                    .filter(earlier -> earlier.type().equals(format.type().name()))
-                    .flatMap(format::pathIn);
+            Optional<byte[]> path = pathUnder(id, format, registry);
             if (path.isPresent()) {
                 return RegistryFraming.concat(RegistryFraming.headerOf(id), path.get());
             }

@@ -4,7 +4,9 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,8 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
 
     /** The header of what it writes. Null unless it has a subject. */
     private final @Nullable RegistryLookup<byte[]> header;
+
+    private volatile List<Integer> publishedIds = List.of();
 
     // A codec shares these with those that are made from it.
     private final Map<Integer, RegistryLookup<RegistryFormat.Reader<T>>> readers;
@@ -59,8 +63,9 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.subject = subject;
         this.isSubjectChosen = isSubjectChosen;
         this.ids = ids;
-        this.header =
-                subject == null ? null : new RegistryLookup<>(registry, () -> ids.prefixOf(format, subject, registry));
+        this.header = subject == null
+                ? null
+                : new RegistryLookup<>(registry, () -> ids.prefixOf(publishedIds, format, subject, registry));
         this.readers = origin.readers;
         this.variants = origin.variants;
     }
@@ -91,6 +96,16 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     @Override
     public Codec<T> forKeys() {
         return variant(stored.forKeys(), subject, isSubjectChosen, ids);
+    }
+
+    @Override
+    public void onPublishedWith(List<Integer> schemaIds) {
+        publishedIds = List.copyOf(schemaIds);
+    }
+
+    @Override
+    public OptionalInt outputSchemaId() {
+        return OptionalInt.of(RegistryFraming.idOf(header(), 0, RegistryFraming.HEADER_BYTES));
     }
 
     @Override

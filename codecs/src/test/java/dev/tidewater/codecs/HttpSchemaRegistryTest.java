@@ -62,8 +62,20 @@ class HttpSchemaRegistryTest {
         answers.put("/subjects/k/versions", "200 {'id':9}");
         RegistryFormat<Long> format = new JsonInRegistry<>(JsonCodec.of(Long.class), () -> "{}");
 
-        assertThatThrownBy(() -> OutputIds.KEPT.prefixOf(format, "k", SchemaRegistry.at(url)))
+        assertThatThrownBy(() -> OutputIds.KEPT.prefixOf(List.of(), format, "k", SchemaRegistry.at(url)))
                 .hasMessageContaining("answered " + status);
+    }
+
+    @Test
+    void aRecordedKeyKeepsItsIdHoweverOftenTheListingIsRefused() throws IOException {
+        answers.put("/subjects/k", "404 {'error_code':40403}");
+        answers.put("/subjects/k/versions/latest", "403 {}");
+        answers.put("/subjects/k/versions", "200 {'id':9}");
+        answers.put("/schemas/ids/7", JSON_SCHEMA);
+        RegistryFormat<Long> format = new JsonInRegistry<>(JsonCodec.of(Long.class), () -> "{\"title\":\"New\"}");
+
+        assertThat(OutputIds.KEPT.prefixOf(List.of(7), format, "k", SchemaRegistry.at(url)))
+                .isEqualTo(RegistryFraming.headerOf(7));
     }
 
     @ParameterizedTest

@@ -11,7 +11,9 @@ import com.google.protobuf.Duration;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.UnknownSchemaException;
+import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,36 @@ class OutputIdsTest {
         assertThat(registry.schemasOf("accounts-key")).hasSize(1);
         assertThat(published(wider.withSubject("accounts-key"), new Wider(1, 2)))
                 .startsWith(framed(2, ""));
+    }
+
+    @Test
+    void aPublishedKeyKeepsItsIdWhenOthersRegisterItsNextSchema() {
+        RemoteSchemaCodec<Id> first = keysAfter(List.of(), "{}");
+        byte[] before = first.encodeOutput(new Id(1));
+        String next = "{\"title\":\"Id\"}";
+        registry.register("accounts-key", SchemaRegistry.Type.JSON, next);
+
+        assertThat(keysAfter(List.of(first.outputSchemaId().orElseThrow()), next)
+                        .encodeOutput(new Id(1)))
+                .isEqualTo(before);
+    }
+
+    @Test
+    void recordedIdsThatThisRegistryLacksOrGivesToOtherSchemasArePassedOver() {
+        int otherKey = registry.register("other", SchemaRegistry.Type.JSON, "{\"type\":\"string\"}");
+        int otherType = registry.register("other", AVRO, "\"long\"");
+        int garbled = registry.register("other", SchemaRegistry.Type.JSON, "{");
+
+        assertThat(keysAfter(List.of(99, otherKey, otherType, garbled), "{}").outputSchemaId())
+                .hasValue(garbled + 1);
+    }
+
+    private RemoteSchemaCodec<Id> keysAfter(List<Integer> recorded, String schema) {
+        RemoteSchemaCodec<Id> keys = (RemoteSchemaCodec<Id>)
+                Output.upserts("accounts", JsonCodec.of(Id.class).in(registry, schema), Codecs.STRING)
+                        .keyCodec();
+        keys.onPublishedWith(recorded);
+        return keys;
     }
 
     private static <K> byte[] published(Codec<K> keys, K key) {

@@ -11,10 +11,8 @@ import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.codecs.JsonCodec;
-import dev.tidewater.codecs.MemorySchemaRegistry;
 import dev.tidewater.codecs.OneSchemaKeys;
 import dev.tidewater.codecs.RegistryCodec;
-import dev.tidewater.codecs.SchemaRegistry;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -55,25 +53,6 @@ class KeySpellingsTest {
 
         KnownBug.expectFailure(
                 "CL13", "one total", () -> assertThat(totals).as("one total").containsExactly(10L, 20L));
-    }
-
-    @Test
-    void aPublishedKeyKeepsItsIdWhenOthersRegisterItsNextSchema() {
-        MemorySchemaRegistry registry = SchemaRegistry.inMemory();
-        String next = "{\"title\":\"Meter\"}";
-        byte[] before = published(registry, "{}");
-        registry.register("meters-key", SchemaRegistry.Type.JSON, next);
-
-        KnownBug.expectFailure(
-                "CL14",
-                "same key",
-                () -> assertThat(published(registry, next)).as("same key").isEqualTo(before));
-    }
-
-    private static byte[] published(SchemaRegistry registry, String schema) {
-        return Output.upserts("meters", JsonCodec.of(Meter.class).in(registry, schema), Codecs.LONG)
-                .keyCodec()
-                .encodeOutput(METER);
     }
 
     private static List<Long> totalsOf(Codec<Meter> keys, byte[] first, byte[] second) {

@@ -30,6 +30,7 @@ import dev.tidewater.engine.controller.remedies.Remedies;
 import dev.tidewater.engine.controller.remedies.RepeatedResults;
 import dev.tidewater.engine.controller.remedies.SchemaRejecter;
 import dev.tidewater.engine.controller.remedies.StoreAcceptor;
+import dev.tidewater.engine.controller.savepoints.KeySchemas;
 import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.savepoints.SavepointScheduler;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
@@ -315,6 +316,7 @@ final class Leader implements RpcEndpoint.Handler {
             lostTails.onReport(report);
             report.pendingOutputs().forEach(pending -> OutputInheritance.log(context, pending));
             report.scatteredOutputs().forEach(topic -> ScatteredOutputs.log(context, topic));
+            report.keySchemas().forEach(key -> KeySchemas.log(context, key));
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);

@@ -105,6 +105,9 @@ public enum Feature {
     /** A skipped timer of an operator is replaced by one that gives up a single record or result. An older build would ignore it. */
     EXACT_SKIPS(2),
 
+    /** The control log and savepoints hold the schema ids that each output's keys are written with. An older build would forget them. */
+    RECORDED_KEY_IDS(2),
+
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),
 

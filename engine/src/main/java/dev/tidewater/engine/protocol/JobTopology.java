@@ -77,14 +77,16 @@ public record JobTopology(
      *
      * @param grownTo the larger number that Kafka has, until an operator adopts it; or else 0
      * @param firstTerm terms with a lower number began with fewer partitions
+     * @param keySchemaIds those of a schema registry that its keys have been written with, oldest first
      */
     public record Topic(
             @Field(1) String name,
             @Field(2) int partitions,
             @Field(value = 40, optional = true) int grownTo,
-            @Field(value = 41, optional = true) long firstTerm) {
+            @Field(value = 41, optional = true) long firstTerm,
+            @Field(320) List<Integer> keySchemaIds) {
         public Topic(String name, int partitions) {
-            this(name, partitions, 0, 0);
+            this(name, partitions, 0, 0, List.of());
         }
 
         public boolean hasGrown() {
@@ -92,11 +94,23 @@ public record JobTopology(
         }
 
         public Topic foundWith(int count) {
-            return new Topic(name, partitions, count > partitions ? count : 0, firstTerm);
+            return new Topic(name, partitions, count > partitions ? count : 0, firstTerm, keySchemaIds);
         }
 
         public Topic adoptedFrom(Term term) {
-            return new Topic(name, grownTo, 0, term.number());
+            return new Topic(name, grownTo, 0, term.number(), keySchemaIds);
+        }
+
+        /** With these behind the ids that it has. */
+        public Topic writtenWith(List<Integer> ids) {
+            return new Topic(
+                    name,
+                    partitions,
+                    grownTo,
+                    firstTerm,
+                    Stream.concat(keySchemaIds.stream(), ids.stream())
+                            .distinct()
+                            .toList());
         }
     }
 

@@ -34,6 +34,7 @@ import java.util.Optional;
  * @param lateCopies all that it watches for, if it has a release or a fallback. The job can go on from those with no journal to find them in
  * @param pendingOutputs what it knows of them, and its assignment does not
  * @param scatteredOutputs the topics in which its results need not keep to its scope
+ * @param keySchemas those that it writes, and that its assignment does not list
  * @param idleUntilWatermark if it has long had no event, the lowest watermark that a timer of its later stages waits for
  * @param settledFloors now and then, for each topic between stages
  * @param checkup each is sent once
@@ -70,9 +71,14 @@ public record Report(
         @Field(321) List<Demand> demands,
         @Field(322) List<Integer> leftoverFiles,
         @Field(261) List<String> scatteredOutputs,
+        @Field(320) List<KeySchema> keySchemas,
         @Field(340) Optional<Long> idleUntilWatermark,
         @Field(510) List<TopicFloors> settledFloors,
         @Field(350) Optional<Checkup> checkup) {
+
+    /** The id in a schema registry that an output's keys are written with. */
+    public record KeySchema(
+            @Field(1) String topic, @Field(2) int id) {}
 
     /** A few bytes stand for a name, since a collision can only make a plan a little worse. */
     public static int hashOfFile(String name) {

@@ -182,6 +182,11 @@ final class HeartbeatBuilder {
                 demands(),
                 leftoverFiles(),
                 outputs.scatteredTopics(),
+                ranges.stream()
+                        .flatMap(RangeTask::unrecordedKeySchemas)
+                        .distinct()
+                        .filter(_ -> facilities.features().has(Feature.RECORDED_KEY_IDS))
+                        .toList(),
                 idleness.ofTerm(),
                 settledFloors,
                 checkup);

@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -106,8 +107,8 @@ final class ImportCommand implements Runnable {
             required = true,
             paramLabel = "WHERE",
             description =
-                    "Where the job is to start reading: earliest, latest, exported (as the files' ranges say), or a file of TOPIC,PARTITION,OFFSET lines.")
-    private String start;
+                    "Where the job is to start reading: earliest, latest, exported (as the files' ranges say), or a file of TOPIC,PARTITION,OFFSET lines. Beside exported, a second --start is for the stages that the files lack.")
+    private List<String> starts;
 
     // Carries an old watermark over, so that closed windows stay closed. Off by default, since every event up to it
     // is then late. Turn it on when the imported state already holds all events up to that time. No gain was
@@ -259,20 +260,35 @@ final class ImportCommand implements Runnable {
                 .toList();
     }
 
-    private StartPositions positions(Import.Plan plan, Import.Source source) throws IOException {
-        if (start.equals("exported")) {
-            if (source instanceof ExportFiles exported && watermark == null) {
-                return exported.positions();
-            }
-            throw new ProblemException(
-                    "--start exported takes offsets and watermarks from files, so give no --generator or --watermark");
+    private StartPositions positions(Import.Plan plan, Import.Source source) {
+        List<String> others =
+                starts.stream().filter(start -> !start.equals("exported")).toList();
+        if (others.size() > 1) {
+            throw new ProblemException("give --start once, or twice if one of them is exported");
         }
-        boolean latest = start.equals("latest");
-        boolean listed = !latest && !start.equals("earliest");
-        if (listed ? !Files.exists(Path.of(start)) : latest && bootstrap.isEmpty()) {
+        others.forEach(this::requireUsable);
+        if (others.equals(starts)) {
+            return offsetsAt(others.getFirst(), plan, _ -> true);
+        }
+        if (source instanceof ExportFiles exported && watermark == null) {
+            return others.isEmpty()
+                    ? exported.positions()
+                    : exported.positions(plan.job(), isNew -> offsetsAt(others.getFirst(), plan, isNew));
+        }
+        throw new ProblemException(
+                "--start exported takes offsets and watermarks from files, so give no --generator or --watermark");
+    }
+
+    private void requireUsable(String start) {
+        if (start.equals("latest") ? bootstrap.isEmpty() : !start.equals("earliest") && !Files.exists(Path.of(start))) {
             throw new ProblemException(
                     "--start " + start + ": give earliest, latest with --bootstrap, exported, or a file of offsets");
         }
+    }
+
+    private StartPositions.AtOffsets offsetsAt(String start, Import.Plan plan, Predicate<Stage<?, ?>> startsThere) {
+        boolean latest = start.equals("latest");
+        boolean listed = !latest && !start.equals("earliest");
         Map<String, Map<Integer, Long>> offsets =
                 listed ? StartPositions.AtOffsets.read(Path.of(start)) : new HashMap<>();
         Map<String, TopicId> ids = new HashMap<>();
@@ -281,7 +297,7 @@ final class ImportCommand implements Runnable {
         for (int number = 0; number < plan.partitions().size(); number++) {
             Stage<?, ?> stage = plan.job().stages().get(number);
             int count = plan.partitions().get(number);
-            if (stage.isInternal()) {
+            if (stage.isInternal() || !startsThere.test(stage)) {
                 continue;
             }
             Map<Integer, Long> found = IntStream.range(0, count).boxed().collect(Collectors.toMap(it -> it, _ -> 0L));

@@ -140,10 +140,8 @@ public final class Import {
             }
             throw e;
         }
-        if (start instanceof StartPositions.AtOffsets at && !at.earliest()) {
-            at.offsets().forEach(work::noteOffsets);
-        }
-        long watermark = start instanceof StartPositions.AtOffsets offsets ? offsets.watermark() : 0;
+        start.given().filter(at -> !at.earliest()).ifPresent(at -> at.offsets().forEach(work::noteOffsets));
+        long watermark = start.given().map(StartPositions.AtOffsets::watermark).orElse(0L);
         shards.add(
                 plan.shard(),
                 plan.shards(),
@@ -241,6 +239,7 @@ public final class Import {
                         schemas,
                         parts.values().stream().flatMap(List::stream).toList(),
                         Savepoint.Publisher.ofImport(source.outputSizes()))
+                .withTimeless(start.timeless())
                 .withCodecs(Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())));
     }
 

@@ -114,6 +114,7 @@ public final class ImportedShards {
                         first.writers(),
                         parts,
                         first.publisher())
+                .withTimeless(first.timeless())
                 .withCodecs(first.codecs());
         Optional<String> lost = catalog.findLostRun(whole);
         if (lost.isPresent()) {

@@ -26,6 +26,16 @@ public interface StartPositions {
     /** The parts that cover one of the stage's partitions, without their state. */
     List<Checkpoint> partsOf(StageLayout stage, int partition);
 
+    /** What the command's options said, on which all shards must agree. */
+    default Optional<AtOffsets> given() {
+        return Optional.empty();
+    }
+
+    /** See {@link Savepoint#timeless}. */
+    default List<Savepoint.Timeless> timeless() {
+        return List.of();
+    }
+
     /**
      * One offset for each partition. Internal topics need none, since they are the new job's own.
      *
@@ -71,6 +81,11 @@ public interface StartPositions {
                         "topic %s is to have %d partitions, but there are offsets for the partitions %s"
                                 .formatted(stage.input(), partitions, given));
             }
+        }
+
+        @Override
+        public Optional<AtOffsets> given() {
+            return Optional.of(this);
         }
 
         @Override

@@ -76,7 +76,7 @@ final class ExactJson {
     /** Any thread may read. Throws {@link IllegalArgumentException} unless the field holds something that the codec reads. */
     byte[] read(Map<?, ?> line, String field) {
         Object json = line.get(field);
-        if (json == null) {
+        if (!line.containsKey(field)) {
             throw new IllegalArgumentException("it has no \"" + field + "\"");
         }
         try {
@@ -86,7 +86,8 @@ final class ExactJson {
                 byte[] shown = show(exported);
                 Object unedited = JsonTree.parse(shown, 0, shown.length);
                 // An export of an earlier build names no cases.
-                return json.equals(unedited) || json.equals(JsonTree.without(JsonValues.CASE, unedited))
+                return Objects.equals(json, unedited)
+                                || Objects.equals(json, JsonTree.without(JsonValues.CASE, unedited))
                         ? exported
                         : rebuild(json, type.or(() -> Optional.of(found)));
             }
@@ -119,7 +120,7 @@ final class ExactJson {
         }
     }
 
-    private byte[] rebuild(Object json, Optional<Type> as) throws IOException {
+    private byte[] rebuild(@Nullable Object json, Optional<Type> as) throws IOException {
         byte[] bytes = encode(json, as, true);
         if (mayNarrow) {
             byte[] shown = show(bytes);
@@ -144,7 +145,8 @@ final class ExactJson {
         try {
             Type known = as.orElseThrow(() ->
                     new IllegalArgumentException("its class is not known, so give its bytes as {\"base64\":\"...\"}"));
-            return codec.encode(Objects.requireNonNull(JsonBinder.bind(json, known)));
+            return codec.encode(Optional.ofNullable(JsonBinder.bind(json, known))
+                    .orElseThrow(() -> new IllegalArgumentException("it cannot be null")));
         } catch (IllegalArgumentException e) {
             return (mayBeJson ? asStoredJson(json) : Optional.<byte[]>empty()).orElseThrow(() -> e);
         }

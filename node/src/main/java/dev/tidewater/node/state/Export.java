@@ -104,10 +104,20 @@ final class Export {
                 out.writeStartObject();
                 out.writeStringField("topic", size.topic());
                 out.writeNumberField("partitions", size.partitions());
+                if (!size.keySchemaIds().isEmpty()) {
+                    out.writeArrayFieldStart("key_schemas");
+                    for (int id : size.keySchemaIds()) {
+                        out.writeStartObject();
+                        out.writeNumberField("id", id);
+                        out.writeEndObject();
+                    }
+                    out.writeEndArray();
+                }
                 out.writeEndObject();
             }
             out.writeEndArray();
         }
+        ExportedRulings.write(savepoint, out);
         end();
         for (Checkpoint part : savepoint.parts()) {
             Savepoint.Place place = savepoint.placeOf(part);

@@ -3,8 +3,10 @@ package dev.tidewater.node.state;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.StoredExpiry;
@@ -25,6 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +41,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +70,7 @@ public final class ExportFiles implements Import.Source {
     private final Map<Long, List<JobSchema>> writers = new ConcurrentSkipListMap<>();
 
     /** Of several exports the lowest counts, since that makes a job wait if any of them would. */
-    private final Map<String, Integer> outputSizes = new ConcurrentSkipListMap<>();
+    private final Map<String, Savepoint.OutputSize> outputSizes = new ConcurrentSkipListMap<>();
 
     private @Nullable ExportedRanges ranges;
 
@@ -85,6 +91,16 @@ public final class ExportFiles implements Import.Source {
     public StartPositions positions() {
         ranges = new ExportedRanges();
         return ranges;
+    }
+
+    /**
+     * As {@link #positions()}, for code that may have stages of which the files have no range.
+     *
+     * @param startsOf is given the test for such a stage once the files have been read, and says where those start
+     */
+    public StartPositions positions(Job job, Function<Predicate<Stage<?, ?>>, StartPositions.AtOffsets> startsOf) {
+        ranges = new ExportedRanges();
+        return new StartsWithNewStages(ranges, job, startsOf);
     }
 
     @Override
@@ -133,9 +149,7 @@ public final class ExportFiles implements Import.Source {
 
     @Override
     public List<Savepoint.OutputSize> outputSizes() {
-        return outputSizes.entrySet().stream()
-                .map(size -> new Savepoint.OutputSize(size.getKey(), size.getValue()))
-                .toList();
+        return List.copyOf(outputSizes.values());
     }
 
     @Override
@@ -210,6 +224,9 @@ public final class ExportFiles implements Import.Source {
             case "savepoint" -> {
                 readHeader(line, origin);
                 readOutputSizes(line);
+                if (ranges != null) {
+                    ranges.rulings().read(line, into);
+                }
             }
             case "end" -> {
                 unendedExports.decrementAndGet();
@@ -339,7 +356,13 @@ public final class ExportFiles implements Import.Source {
                 if (partitions < 1 || partitions > Integer.MAX_VALUE) {
                     throw new IllegalArgumentException("an output cannot have " + partitions + " partitions");
                 }
-                outputSizes.merge(output.text("topic"), (int) partitions, Math::min);
+                List<Integer> ids = output.objects("key_schemas")
+                        .map(schema -> schema.count("id"))
+                        .toList();
+                outputSizes.merge(
+                        output.text("topic"),
+                        new Savepoint.OutputSize(output.text("topic"), (int) partitions, ids),
+                        BinaryOperator.minBy(Comparator.comparingInt(Savepoint.OutputSize::partitions)));
             }
         }
     }

@@ -1,8 +1,10 @@
 package dev.tidewater.node.state;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One object of an export. Methods throw {@link IllegalArgumentException} for a field that is missing or of another type. */
@@ -30,6 +32,20 @@ record ExportLine(Map<?, ?> fields) {
             // It is refused below, with the field's name.
         }
         throw new IllegalArgumentException("it needs a whole number for \"" + name + "\"");
+    }
+
+    /** A number from 0 that fits an {@code int}. */
+    int count(String name) {
+        long number = number(name);
+        if (number < 0 || number > Integer.MAX_VALUE) {
+            throw new IllegalArgumentException("\"" + name + "\" cannot be " + number);
+        }
+        return (int) number;
+    }
+
+    /** Those in a list, which may be left out. */
+    Stream<ExportLine> objects(String name) {
+        return fields.get(name) instanceof List<?> listed ? listed.stream().map(ExportLine::of) : Stream.empty();
     }
 
     Optional<Boolean> optionalFlag(String name) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -30,6 +31,25 @@ import java.util.stream.Stream;
 final class ExportedRanges implements StartPositions {
     private final Map<String, Savepoint.Input> inputs = new HashMap<>();
     private final Map<Integer, List<Checkpoint>> parts = new HashMap<>();
+    private final Map<String, Long> highestWatermarks = new HashMap<>();
+    private final ExportedRulings rulings = new ExportedRulings();
+
+    ExportedRulings rulings() {
+        return rulings;
+    }
+
+    synchronized boolean has(Stage<?, ?> stage) {
+        return inputs.containsKey(stage.name());
+    }
+
+    synchronized long highestWatermarkOf(Stage<?, ?> stage) {
+        return highestWatermarks.getOrDefault(stage.name(), WatermarkRule.NONE);
+    }
+
+    @Override
+    public List<Savepoint.Timeless> timeless() {
+        return rulings.timeless();
+    }
 
     /** Throws {@link IllegalArgumentException} if it is not a range of this stage. */
     synchronized void add(StageLayout stage, ExportLine line) {
@@ -63,6 +83,8 @@ final class ExportedRanges implements StartPositions {
         if (leads.stream().anyMatch(lead -> !whole.slice().covers(lead.slice()) || lead.offset() <= whole.offset())) {
             throw new IllegalArgumentException("what is ahead must lie within its range, and have a higher offset");
         }
+        Stream.concat(Stream.of(whole), leads.stream())
+                .forEach(position -> highestWatermarks.merge(input.stage(), position.watermark(), Math::max));
         Range range = new Range(stage.idOf((int) partition), whole.slice());
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
@@ -76,10 +98,11 @@ final class ExportedRanges implements StartPositions {
     public synchronized Savepoint.Input inputOf(StageLayout stage) {
         Savepoint.Input input = inputs.get(stage.stage().name());
         if (input == null) {
-            throw new ProblemException("the files have no range of stage "
-                    + stage.stage().name() + ", so they do not say where it is to start; give another --start");
+            throw new ProblemException(
+                    "the files have no range of stage " + stage.stage().name()
+                            + ", so they do not say where it is to start. If it is new, add a second --start for it: earliest, latest or a file of offsets");
         }
-        return input;
+        return input.withVerdicts(rulings.verdictsOf(input.stage()));
     }
 
     @Override
@@ -102,8 +125,7 @@ final class ExportedRanges implements StartPositions {
     }
 
     private static Stream<LeaderEpochEnd> readEndsOf(ExportLine line) {
-        List<?> ends = line.fields().get("read_to") instanceof List<?> listed ? listed : List.of();
-        return ends.stream().map(ExportLine::of).map(end -> {
+        return line.objects("read_to").map(end -> {
             long epoch = end.number("leader_epoch");
             if (epoch < 0 || epoch > Integer.MAX_VALUE) {
                 throw new IllegalArgumentException(epoch + " is not a leader epoch");
@@ -116,16 +138,12 @@ final class ExportedRanges implements StartPositions {
     }
 
     private static Stream<FutureRecord> futureRecordsOf(ExportLine line) {
-        List<?> records = line.fields().get("future_records") instanceof List<?> listed ? listed : List.of();
-        return records.stream()
-                .map(ExportLine::of)
+        return line.objects("future_records")
                 .map(record -> new FutureRecord(record.number("offset"), record.number("millis")));
     }
 
     private static List<StateNote> notesOf(ExportLine line) {
-        List<?> notes = line.fields().get("undeclared") instanceof List<?> listed ? listed : List.of();
-        return notes.stream()
-                .map(ExportLine::of)
+        return line.objects("undeclared")
                 .map(note -> new StateNote(note.text("state"), note.text("layout"), note.text("build")))
                 .toList();
     }

@@ -218,8 +218,8 @@ class ImportTest {
     @Test
     void theSizesOfOutputsComeBackButNothingElseAboutWhatWasPublished() throws IOException {
         Savepoint made = generate("made", ImportTest::everyKind);
-        List<Savepoint.OutputSize> sizes =
-                List.of(new Savepoint.OutputSize("bills", 1), new Savepoint.OutputSize("usage", 6));
+        List<Savepoint.OutputSize> sizes = List.of(
+                new Savepoint.OutputSize("bills", 1, List.of(7, 4)), new Savepoint.OutputSize("usage", 6, List.of()));
         Savepoint stopped = new Savepoint(
                 made.id(),
                 made.job(),

@@ -19,10 +19,13 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.ProtobufCodec;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.SchemaSelector;
+import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.ImportedShards;
 import dev.tidewater.node.importing.StartPositions;
@@ -39,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +79,7 @@ class ImportedFieldsTest {
 
     private OpenStore store;
     private int imports;
+    private int partitions = 1;
 
     @BeforeEach
     void open() throws IOException {
@@ -315,13 +320,7 @@ class ImportedFieldsTest {
 
     @Test
     void anErasureIsToldOfItsFunctionsTimersAndOfNoOthers() throws IOException {
-        Pipeline pipeline = new Pipeline();
-        pipeline.from(timed("in"))
-                .byKey()
-                .erasedBy(pipeline.table(timed("other")))
-                .<String>process("f", (_, _, _, _) -> {})
-                .to(OUT);
-        Job job = pipeline.job();
+        Job job = erasing();
 
         String export = export(write(job, timer("remind") + timer("\\u0002f.w")), job);
 
@@ -331,6 +330,82 @@ class ImportedFieldsTest {
                     .asString()
                     .contains("remind");
         }
+    }
+
+    @Test
+    void codeWithANewStageKeepsEachPartitionsWatermark() throws IOException {
+        String ranges = range("in", 0, 500) + range("in", 1, 100) + range("f", 0, 100) + range("f", 1, 90);
+        StartPositions.AtOffsets added =
+                new StartPositions.AtOffsets(Map.of("other", Map.of(0, 3L, 1, 4L)), Map.of(), Long.MIN_VALUE);
+        Job job = erasing();
+        partitions = 2;
+
+        assertThatThrownBy(() -> write(job, ranges, Set.of(), ExportFiles::positions))
+                .hasMessageContaining("add a second --start");
+        assertThat(write(job, ranges, Set.of(), files -> files.positions(job, _ -> added))
+                        .parts())
+                .map(part -> part.offset() + " at " + part.watermark())
+                .containsExactly("7 at 500", "7 at 100", "3 at 100", "4 at 100", "7 at 100", "7 at 90");
+    }
+
+    @Test
+    void verdictsAndTimelessRecordsComeBackWithTheExportedOffsets() throws IOException {
+        Job job = keeping(Codecs.LONG);
+        Savepoint plain = write(job, cell("1"));
+        SchemaVerdict verdict = SchemaVerdict.proposed(5, SchemaSelector.of(false, List.of("7"), false))
+                .boundedAt(List.of(3L))
+                .settled();
+        Savepoint saved = new Savepoint(
+                        plain.id(),
+                        plain.job(),
+                        "",
+                        0,
+                        List.of(plain.inputs().getFirst().withVerdicts(List.of(verdict))),
+                        plain.writers(),
+                        plain.parts())
+                .withTimeless(List.of(new Savepoint.Timeless("in", 0, 9)));
+
+        Savepoint again = write(job, export(saved, job), Set.of(), ExportFiles::positions);
+
+        assertThat(again.inputs()).isEqualTo(saved.inputs());
+        assertThat(again.timeless()).isEqualTo(saved.timeless());
+    }
+
+    @Test
+    void aJoinsNoteThatThereWasNoRowComesBack() throws IOException {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in")
+                        .eventTime(EventTime.<String>ofRecords(Duration.ZERO)
+                                .lateTo("late")
+                                .allowingLateness(Duration.ofSeconds(1))))
+                .byKey()
+                .joinAsOf("f", pipeline.table(timed("other")), (value, _) -> value)
+                .to(OUT);
+        Job job = pipeline.job();
+        String noRow = "'value':null,'value_bytes':'AA=='}".replace('\'', '"');
+        String place =
+                "{'type':'entry','stage':'f','key':'ann','state':'f.earlier-rows-late-1000','at':5,".replace('\'', '"');
+
+        String export = export(write(job, place + noRow), job);
+
+        assertThat(List.of(export, export(write(job, export), job)))
+                .allMatch(lines -> lines.contains("\"at\":5,\"value\":null"));
+    }
+
+    private static String range(String stage, int partition, long watermark) {
+        return "{'type':'range','stage':'%1$s','topic':'%1$s','partition':%2$d,'slice':'%3$s','offset':7,'watermark':%4$d,'ahead':[]}%n"
+                .formatted(stage, partition, Slice.ALL, watermark)
+                .replace('\'', '"');
+    }
+
+    private static Job erasing() {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in"))
+                .byKey()
+                .erasedBy(pipeline.table(timed("other")))
+                .<String>process("f", (_, _, _, _) -> {})
+                .to(OUT);
+        return pipeline.job();
     }
 
     private static String timer(String tag) {
@@ -410,11 +485,18 @@ class ImportedFieldsTest {
     }
 
     private Savepoint write(Job job, String lines, String... undeclared) throws IOException {
-        SavepointId id = new SavepointId("import" + imports++);
-        Path file = Files.writeString(directory.resolve(id.text()), lines);
         Map<String, Map<Integer, Long>> offsets = job.stages().size() == 1
                 ? Map.of("in", Map.of(0, 0L))
                 : Map.of("in", Map.of(0, 0L), "other", Map.of(0, 0L));
+        return write(
+                job, lines, Set.of(undeclared), _ -> new StartPositions.AtOffsets(offsets, Map.of(), Long.MIN_VALUE));
+    }
+
+    private Savepoint write(Job job, String lines, Set<String> undeclared, Function<ExportFiles, StartPositions> start)
+            throws IOException {
+        SavepointId id = new SavepointId("import" + imports++);
+        ExportFiles files =
+                new ExportFiles(List.of(Files.writeString(directory.resolve(id.text()), lines)), undeclared);
         try (LocalDisk disk = new LocalDisk(Files.createTempDirectory(directory, "scratch"))) {
             Import.writeShard(
                     new Import.Plan(
@@ -422,13 +504,13 @@ class ImportedFieldsTest {
                             "test",
                             job,
                             "",
-                            Collections.nCopies(job.stages().size(), 1),
+                            Collections.nCopies(job.stages().size(), partitions),
                             0,
                             1,
                             1,
                             200 << 10),
-                    new ExportFiles(List.of(file), Set.of(undeclared)),
-                    new StartPositions.AtOffsets(offsets, Map.of(), Long.MIN_VALUE),
+                    files,
+                    start.apply(files),
                     disk,
                     store);
         }

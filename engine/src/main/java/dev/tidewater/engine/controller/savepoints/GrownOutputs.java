@@ -28,8 +28,9 @@ final class GrownOutputs {
                     .orElse(0);
             if (now > was.partitions()) {
                 List<Savepoint.OutputSize> rest = saved.subList(i + 1, saved.size());
-                JobTopology waiting =
-                        layout.withChanged(new JobTopology.Topic(was.topic(), was.partitions()).foundWith(now));
+                JobTopology waiting = layout.withChanged(new JobTopology.Topic(was.topic(), was.partitions())
+                        .foundWith(now)
+                        .writtenWith(was.keySchemaIds()));
                 log.estimateEnds(
                         was.topic(),
                         was.partitions(),

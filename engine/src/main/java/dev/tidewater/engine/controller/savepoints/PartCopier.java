@@ -252,7 +252,7 @@ final class PartCopier {
     private List<Savepoint.OutputSize> outputSizes() {
         return outputs().stream()
                 .flatMap(topic -> state.layout().findOutput(topic).stream())
-                .map(output -> new Savepoint.OutputSize(output.name(), output.partitions()))
+                .map(output -> new Savepoint.OutputSize(output.name(), output.partitions(), output.keySchemaIds()))
                 .toList();
     }
 

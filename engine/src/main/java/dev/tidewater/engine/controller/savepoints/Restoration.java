@@ -130,8 +130,11 @@ public final class Restoration {
             Runnable then) {
         JobTopology layout = homes.layout();
         List<Log.Extent> extents = homes.extents();
-        BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) ->
-                GrownOutputs.noteIn(prepared, savepoint, context.ports().log(), restored -> {
+        BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) -> GrownOutputs.noteIn(
+                KeySchemas.inherit(prepared, savepoint),
+                savepoint,
+                context.ports().log(),
+                restored -> {
                     JobTopology loaded = LoadedTables.noteIn(restored, savepoint, found, extents);
                     decide(context, origin, savepoint, withVerdicts(loaded, savepoint, found.modes()), found.parts());
                     found.skips().forEach(skip -> context.decisions().decide(new ControlEvent.RemedyApplied(skip)));

@@ -116,9 +116,11 @@ public record Savepoint(
         }
     }
 
-    /** The number of partitions that the saved job spread an output's keys over. */
+    /** The number of partitions that the saved job spread an output's keys over, and the schema ids that it wrote them with. */
     public record OutputSize(
-            @Field(1) String topic, @Field(2) int partitions) {}
+            @Field(1) String topic,
+            @Field(2) int partitions,
+            @Field(320) List<Integer> keySchemaIds) {}
 
     /**
      * What one stage read.
@@ -147,6 +149,10 @@ public record Savepoint(
 
         public InputPast past() {
             return recordedPast.orElse(InputPast.UNKNOWN);
+        }
+
+        public Input withVerdicts(List<SchemaVerdict> others) {
+            return new Input(stage, topic, isInternal, partitions, topicId, others, growths, recordedPast);
         }
 
         public Input withPast(InputPast past) {
@@ -258,6 +264,22 @@ public record Savepoint(
                 newParts,
                 publisher,
                 timeless,
+                featureLevel,
+                codecs,
+                sequence);
+    }
+
+    public Savepoint withTimeless(List<Timeless> records) {
+        return new Savepoint(
+                id,
+                job,
+                label,
+                takenMillis,
+                inputs,
+                writers,
+                parts,
+                publisher,
+                records,
                 featureLevel,
                 codecs,
                 sequence);

@@ -21,8 +21,8 @@ public final class GraphDiff {
     private static final String TIMERS = ":timers";
 
     private static final String BY_IMPORT =
-            ". To keep its state and timers, stop at a savepoint and export it. Import that with the new code,"
-                    + " a file of its offsets, and the lowest watermark of its ranges as --watermark. Then start a new job from the import with"
+            ". To keep its state and timers, stop at a savepoint and export it. Import that with the new code"
+                    + " and --start exported --start earliest. Then start a new job from the import with"
                     + " --allow-repeats; nothing repeats after a stop";
 
     /** The parts of a job that a change keeps, adds and drops, each in a few words. */

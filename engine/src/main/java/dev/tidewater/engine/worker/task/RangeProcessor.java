@@ -154,7 +154,7 @@ public final class RangeProcessor {
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.parts = new PartitionParts(workshop);
-        this.outputSchemas = new OutputSchemas(call.stage());
+        this.outputSchemas = new OutputSchemas(call.stage(), workshop.inputs()::layout);
         this.blockage = new Blockage(workshop.facilities(), start);
         workshop.skips().onInherited(start.skippedTimers());
     }
@@ -174,6 +174,10 @@ public final class RangeProcessor {
 
     public Holding holding() {
         return timers == null ? Holding.NONE : timers.holding();
+    }
+
+    OutputSchemas outputSchemas() {
+        return outputSchemas;
     }
 
     /** Returns whether it could go on at once. */

@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.protocol.VerdictReport;
 import dev.tidewater.engine.protocol.Wait;
@@ -333,6 +334,10 @@ public final class RangeTask implements Participant {
                         .noneMatch(source ->
                                 source.hasUsedTimeOf(call.site(), processor().checkpoint())))
                 .map(call -> new UnreadTime(epoch(), call.inquiry()));
+    }
+
+    public Stream<Report.KeySchema> unrecordedKeySchemas() {
+        return processor == null ? Stream.empty() : processor.outputSchemas().unrecorded();
     }
 
     public Stream<VerdictReport> verdictReports() {

@@ -40,7 +40,7 @@ final class SchemaGate {
         this.stage = workshop.stages().of(partition).stage();
         this.running = workshop.running();
         this.partition = partition;
-        this.outputSchemas = new OutputSchemas(stage);
+        this.outputSchemas = new OutputSchemas(stage, workshop.inputs()::layout);
     }
 
     /** Forgets why it last waited. */
