@@ -69,9 +69,6 @@ public enum Feature {
     /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
     SCATTERED_NAMES(1),
 
-    /** A grant may ask an old owner to work on until its turn. An older build releases at once, which is as right. */
-    MOVES_IN_TURNS(1),
-
     /** A segment of an SST file has a filter of its map entries. */
     ENTRY_FILTERS(1),
 
@@ -104,6 +101,9 @@ public enum Feature {
 
     /** A skipped timer of an operator is replaced by one that gives up a single record or result. An older build would ignore it. */
     EXACT_SKIPS(2),
+
+    /** The control log and savepoints hold the schema ids that each output's keys are written with. An older build would forget them. */
+    RECORDED_KEY_IDS(2),
 
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),

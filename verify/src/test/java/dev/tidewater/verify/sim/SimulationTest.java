@@ -6,9 +6,10 @@ import dev.tidewater.adapters.runtime.Continuations;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
+import dev.tidewater.verify.sim.twins.Disturbance;
+import dev.tidewater.verify.sim.twins.Step;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
-import dev.tidewater.verify.sim.world.MoveSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
@@ -76,11 +77,10 @@ class SimulationTest {
     }
 
     @Test
-    void ownersThatWorkOnUntilTheirTurnsKeepEveryPromise() {
-        Campaign campaign = Campaign.run(SimulatedJob.TURNS, 1, 40, CORES, _ -> {});
+    void rescalesWithSlowCopiesKeepEveryPromise() {
+        Campaign campaign = Campaign.run(SimulatedJob.SLOW_COPIES, 1, 40, CORES, _ -> {});
 
         assertThat(campaign.failures()).isEmpty();
-        assertThat(campaign.coverage().count(MoveSituation.TURN_AWAITED)).isGreaterThan(5);
     }
 
     @Test
@@ -155,6 +155,15 @@ class SimulationTest {
                 .isEmpty();
         assertThat(List.of(SaveSituation.GRAPH_CHANGED, SaveSituation.GRAPH_CHANGE_CALLED_OFF))
                 .allMatch(situation -> campaign.coverage().count(situation) > 0);
+    }
+
+    @Test
+    void aDisturbedJobGivesTheAnswersOfItsTwinAndOfABatch() {
+        Campaign campaign = Campaign.run(SimulatedJob.TWINS, 1, 40, CORES, _ -> {});
+
+        assertThat(campaign.failures()).isEmpty();
+        assertThat(Stream.<Enum<?>>concat(Stream.of(Step.values()), Stream.of(Disturbance.values())))
+                .allMatch(mark -> campaign.coverage().count(mark) > 0);
     }
 
     @Test
