@@ -24,5 +24,6 @@ The earlier owner's runs are kept until the new one has a fallback of its own.
 
 ## Test
 `LostTailInMidMoveTest`. Without the fix, a gap crashes the worker and `--go-back` is refused.
+`SpanBudgetTest` used an empty journal for a span that never comes. That now counts as lost, so its journal is silent instead.
 
 On real processes, an unclean election in mid-move was followed by the steps that `status` gave. All eight epochs went back, and each key's state counted each event once. That run lost the ranges' first checkpoints; the lost span itself has been shown again only in the simulator.

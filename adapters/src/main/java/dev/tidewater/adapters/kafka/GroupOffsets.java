@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.engine.port.Partition;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -11,16 +12,18 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
+import org.jspecify.annotations.Nullable;
 
-/** Writes the offsets of a consumer group that has no members. Nothing of Tidewater's reads them back. Its client lasts as long as the process. */
+/** Writes the offsets of a consumer group that has no members. Nothing of Tidewater's reads them back. */
 public final class GroupOffsets {
     private static final int TIMEOUT_MILLIS = 10_000;
 
-    private final Admin admin;
+    private final Map<String, String> clientConfig;
     private final String group;
+    private @Nullable Admin admin;
 
     public GroupOffsets(Map<String, String> clientConfig, String group) {
-        this.admin = Admin.create(new HashMap<>(clientConfig));
+        this.clientConfig = clientConfig;
         this.group = group;
     }
 
@@ -29,6 +32,7 @@ public final class GroupOffsets {
         Map<TopicPartition, OffsetAndMetadata> asKafkas = new HashMap<>();
         offsets.forEach((partition, offset) ->
                 asKafkas.put(new TopicPartition(partition.topic(), partition.index()), new OffsetAndMetadata(offset)));
+        admin = admin != null ? admin : Admin.create(new HashMap<>(clientConfig));
         try {
             admin.alterConsumerGroupOffsets(
                             group, asKafkas, new AlterConsumerGroupOffsetsOptions().timeoutMs(TIMEOUT_MILLIS))
@@ -36,6 +40,9 @@ public final class GroupOffsets {
                     .get();
             return Optional.empty();
         } catch (ExecutionException e) {
+            // Kafka's client goes on failing for minutes after a login was rejected.
+            admin.close(Duration.ZERO);
+            admin = null;
             return Optional.of(
                     switch (e.getCause()) {
                         case GroupAuthorizationException _ -> "the job's Kafka user needs Read on that group";

@@ -93,7 +93,7 @@ class KafkaSecurityIT {
                 "connections.max.reauth.ms=" + SESSION.toMillis(),
                 "log.flush.interval.messages=" + Long.MAX_VALUE);
         for (ScramMechanism mechanism : List.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512)) {
-            addUser(mechanism);
+            setPassword("job", mechanism, PASSWORD);
         }
     }
 
@@ -157,6 +157,26 @@ class KafkaSecurityIT {
                     .hasMessageMatching(".*(Authentication|SSL handshake) failed.*")
                     .hasMessageNotContaining("horse");
         }
+    }
+
+    @Test
+    void theConsumerGroupIsWrittenAsSoonAsARejectedLoginWorks() throws Exception {
+        Partition input = new Partition(createTopics(withCertificate(identity)).control(), 0);
+        setPassword("mirror", ScramMechanism.SCRAM_SHA_256, PASSWORD);
+        GroupOffsets group = new GroupOffsets(withLogin("SCRAM-SHA-256", "mirror", PASSWORD), "group");
+        await().atMost(Duration.ofSeconds(40))
+                .until(() -> group.write(Map.of(input, 0L)).isEmpty());
+        setPassword("mirror", ScramMechanism.SCRAM_SHA_256, "other-horse");
+        // Its sessions must end between two writes, as they do in a controller.
+        await().pollInterval(SESSION.multipliedBy(2))
+                .during(Duration.ofSeconds(5))
+                .atMost(Duration.ofSeconds(40))
+                .until(() -> group.write(Map.of(input, 0L)).toString().contains("Authentication failed"));
+
+        setPassword("mirror", ScramMechanism.SCRAM_SHA_256, PASSWORD);
+
+        await().atMost(Duration.ofSeconds(40))
+                .untilAsserted(() -> assertThat(group.write(Map.of(input, 0L))).isEmpty());
     }
 
     @Test
@@ -267,12 +287,12 @@ class KafkaSecurityIT {
         assertThatThrownBy(() -> KafkaTopics.connect(config)).hasMessageNotContaining("horse");
     }
 
-    private static void addUser(ScramMechanism mechanism) throws Exception {
+    private static void setPassword(String name, ScramMechanism mechanism, String password) throws Exception {
         try (Admin admin = Admin.create(new HashMap<String, Object>(withCertificate(identity)))) {
-            var user = new UserScramCredentialUpsertion("job", new ScramCredentialInfo(mechanism, 4096), PASSWORD);
+            var user = new UserScramCredentialUpsertion(name, new ScramCredentialInfo(mechanism, 4096), password);
             admin.alterUserScramCredentials(List.of(user)).all().get();
         }
-        try (KafkaLog log = KafkaLog.connect(withPassword(mechanism.mechanismName(), PASSWORD), Runnable::run)) {
+        try (KafkaLog log = KafkaLog.connect(withLogin(mechanism.mechanismName(), name, password), Runnable::run)) {
             eventually(log::newProducerId);
         }
     }
@@ -324,10 +344,14 @@ class KafkaSecurityIT {
     }
 
     private static Map<String, String> withPassword(String mechanism, String password) throws Exception {
+        return withLogin(mechanism, "job", password);
+    }
+
+    private static Map<String, String> withLogin(String mechanism, String user, String password) throws Exception {
         Map<String, String> config = overTls("SASL_SSL", "127.0.0.1:" + saslPort);
         config.put("sasl.mechanism", mechanism);
         String module = mechanism.equals("PLAIN") ? PLAIN : SCRAM;
-        config.put("sasl.jaas.config", module + "username=job password=" + password + ";");
+        config.put("sasl.jaas.config", module + "username=" + user + " password=" + password + ";");
         return config;
     }
 

@@ -100,6 +100,7 @@ final class OffsetMirror {
             return client.write(offsets);
         } catch (RuntimeException e) {
             // A login that fails or a name that is gone for a moment must not end the controller.
+            client = null;
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }

@@ -5,21 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A broker rejects the controller's login, while its connection to the control log is still open. That says nothing of any topic. */
+/** A broker rejects the controller's login, on some of its connections. That says nothing of any topic. */
 class DeniedControllerTest extends StagedCounts {
     private final List<Ports> nodes = new ArrayList<>();
     private boolean isDenied;
+    private String deniedCall = "describeTopic";
 
     @BeforeEach
     void start() {
         cluster.tap((_, ports) -> {
-            nodes.add(LogTap.denying(ports, (method, _) -> isDenied && method.equals("describeTopic")));
+            nodes.add(LogTap.denying(ports, (method, _) -> isDenied && method.startsWith(deniedCall)));
             return nodes.getLast();
         });
         startAndCountTwo();
@@ -40,6 +42,18 @@ class DeniedControllerTest extends StagedCounts {
 
         assertRight(3);
         assertThat(problems()).isEmpty();
+    }
+
+    @Test
+    void norIsTheControlLog() {
+        deniedCall = "append";
+        pass(20);
+        List<Result<JobStatus>> answers = new ArrayList<>();
+
+        operator.client().status(answers::add);
+        pass(30);
+
+        assertThat(answers.toString()).contains("credentials").doesNotContain("control log is gone");
     }
 
     /** A job from a savepoint would conclude that nobody has published its results yet. */

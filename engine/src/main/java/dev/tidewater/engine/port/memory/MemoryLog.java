@@ -287,12 +287,12 @@ public class MemoryLog implements Log {
         extent(partition, then);
     }
 
-    /** No record counts as older. */
     @Override
     public void isPlainRecord(Partition partition, long offset, Consumer<Result<Boolean>> then) {
         loop.schedule(0, () -> then.accept(Result.ok(true)));
     }
 
+    /** No record counts as older. */
     @Override
     public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
         then.accept(Result.ok(0L));

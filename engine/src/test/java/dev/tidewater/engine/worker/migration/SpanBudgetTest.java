@@ -9,6 +9,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -31,6 +32,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -43,10 +45,12 @@ class SpanBudgetTest implements Tasks, Network {
     private static final byte[] KEY = {7};
     private static final Topics TOPICS = new Topics("job");
     private static final int SECTION_BYTES = 4 << 20;
+    private static final int SILENT = 4;
 
     private final ManualLoop loop = new ManualLoop();
     private final MemoryLog log = new MemoryLog(loop, 8, _ -> true);
-    private final Ports ports = new Ports(loop, log, this, this, new MemoryDisk(), new MemoryStore(), new Random(1));
+    private final Ports ports =
+            new Ports(loop, withASilentPartition(log), this, this, new MemoryDisk(), new MemoryStore(), new Random(1));
     private final TermContext facilities = TermContext.open(
             ports,
             Settings.DEFAULTS,
@@ -68,7 +72,7 @@ class SpanBudgetTest implements Tasks, Network {
 
     @Test
     void aReleasedEpochThatWaitsForASpanHoldsUpNoRangeThatIsAtWork() {
-        Span unanswered = new Span(new Term(1), new Epoch(1), Slice.ALL, 1, 0, 1, 1);
+        Span unanswered = new Span(new Term(1), new Epoch(1), Slice.ALL, SILENT, 0, 1, 1);
         RangeState released = begin(100, unanswered, fillingTheBudget());
         RangeState other = begin(101, written(3, 1, 1));
         assertThat(other.lineage().isReadable()).as("while the budget is full").isFalse();
@@ -77,6 +81,15 @@ class SpanBudgetTest implements Tasks, Network {
         loop.runFor(Duration.ofSeconds(10).toNanos());
 
         assertThat(other.lineage().isReadable()).isTrue();
+    }
+
+    private static Log withASilentPartition(Log log) {
+        return (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(),
+                new Class<?>[] {Log.class},
+                (_, method, arguments) -> arguments != null && arguments[0].equals(journal(SILENT))
+                        ? null
+                        : method.invoke(log, arguments));
     }
 
     private Span fillingTheBudget() {

@@ -259,13 +259,13 @@ public final class SimLog implements Log {
         call(partition, then, (leader, answer) -> answer.accept(Result.ok(leader.extent())));
     }
 
-    /** It takes no time and never fails. No run lasts long enough for a record to grow old, unless a test says that it has. */
     @Override
     public void isPlainRecord(Partition partition, long offset, Consumer<Result<Boolean>> then) {
         // It does not keep which transaction a record is in.
         call(then, answer -> answer.accept(Result.ok(false)));
     }
 
+    /** It takes no time and never fails. No run lasts long enough for a record to grow old, unless a test says that it has. */
     @Override
     public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
         List<SimPartition> partitions = kafka.partitions(partition.topic());
