@@ -35,3 +35,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `GraphChangeTest.recordsOnTheirWayThroughADroppedStageArriveOnce` leaves it to chance whether records are on their way, and no longer fails if stages stop undrained. Eighteen other cases do. It should hold the records up itself.
 - `LEDGER` seed 92052 of 3c65c5910 does not come to rest, since one worker reports `input-misplaced` for ten minutes. The workload's strays are probably over a third of that worker's input, which would make the report right and the checker wrong.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
+- The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.

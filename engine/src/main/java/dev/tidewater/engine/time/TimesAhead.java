@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ public final class TimesAhead {
     private static final int WANTED = 256;
 
     private static final int MOST_REMEMBERED = 8 * WANTED;
-    private static final int READ_BYTES = 256 << 10;
+    private static final int LEAST_READ_BYTES = 256 << 10;
 
     /** A time may take a call of the job's function, and the worker has other things to do. */
     private static final long MOST_NANOS_AT_ONCE = 50_000_000;
@@ -63,7 +64,7 @@ public final class TimesAhead {
             return Optional.empty();
         }
         if (known.size() < WANTED && nextOffset < records.endOffset()) {
-            readOn();
+            readOn(records);
             if (nextOffset != unreadableOffset) {
                 return Optional.empty();
             }
@@ -71,11 +72,15 @@ public final class TimesAhead {
         return Optional.of(known.stream().limit(WANTED).mapToLong(Timed::millis).toArray());
     }
 
-    private void readOn() {
+    /** The range reads its batch again after each of these, so one must cover as many large records as that has. */
+    private void readOn(Records batch) {
         if (!reading) {
+            int bytes = IntStream.range(0, Math.min(batch.count(), MOST_REMEMBERED))
+                    .map(i -> batch.keyLengths()[i] + batch.valueLengths()[i] + Records.BYTES_PER_RECORD)
+                    .sum();
             reading = true;
             long fromOffset = nextOffset;
-            reader.read(fromOffset, READ_BYTES, result -> {
+            reader.read(fromOffset, Math.max(bytes, LEAST_READ_BYTES), result -> {
                 reading = false;
                 answer = new Answer(fromOffset, result);
             });

@@ -18,7 +18,10 @@ final class StoreBacklog {
 
     private long parkedBytes;
 
-    /** It shrinks with the backlog once the store is back, so that a worker which outruns its uploads does not stay behind for good. */
+    /**
+     * Once the store is back, it falls by half of all that is uploaded. So the backlog ends even if the worker outruns its uploads, as it must,
+     * since the moves that would relieve the worker wait for that.
+     */
     private long limitBytes;
 
     StoreBacklog(TermContext context, BooleanSupplier storeIsTroubled) {
@@ -28,14 +31,22 @@ final class StoreBacklog {
 
     /** Parks what has been spilled, if there is cause and room. */
     void park(List<RangeState> open) {
-        parkedBytes =
-                open.stream().mapToLong(state -> state.lineage().parkedBytes()).sum();
+        long before = parkedBytes;
+        parkedBytes = parkedIn(open);
+        long uploaded = Math.max(0, before - parkedBytes);
         boolean isAway = storeIsTroubled.getAsBoolean()
                 || open.stream().anyMatch(state -> state.upkeep().areFlushesFailing());
-        limitBytes = isAway ? context.settings().storeOutageBytes() : Math.min(limitBytes, 2 * parkedBytes);
+        limitBytes = isAway
+                ? context.settings().storeOutageBytes()
+                : Math.min(limitBytes - Math.ceilDiv(uploaded, 2), 2 * parkedBytes);
         if (takesMore()) {
             open.forEach(state -> state.upkeep().parkSpilled());
+            parkedBytes = parkedIn(open);
         }
+    }
+
+    private static long parkedIn(List<RangeState> open) {
+        return open.stream().mapToLong(state -> state.lineage().parkedBytes()).sum();
     }
 
     boolean takesMore() {

@@ -46,6 +46,23 @@ class HungStoreTest extends StagedFleet {
     }
 
     @Test
+    void aWorkerThatOutrunsItsUploadsStillEndsItsBacklogAndGetsHelp() {
+        startUnderLoad(1, 0, KEYS);
+        order(new Command.Rescale(2));
+        Runnable endTheHang = cluster.store().hang();
+        pass(20);
+        cluster.ensureWorkers(2);
+        cluster.store().limitUploads(4_000);
+
+        endTheHang.run();
+        world.timeline().runUntil(() -> activeWorkers().size() == 2, 600 * SECONDS);
+
+        assertThat(activeWorkers()).as("with %s", problems()).hasSize(2);
+        cluster.store().limitUploads(Long.MAX_VALUE);
+        assertEveryEventIsAnswered();
+    }
+
+    @Test
     void aWorkerThatJoinsGetsItsShareOnlyOnceTheBacklogIsUploaded() {
         startUnderLoad(2, 0, KEYS);
         order(new Command.Rescale(3));

@@ -42,6 +42,9 @@ abstract class StagedTimes {
     long roughnessMillis;
     String hostThatReadsNothing = "";
 
+    /** By ranges, and not by those who look ahead for them. */
+    int inputRecordsRead;
+
     static Stage.Builder<String, Long> source() {
         return Job.reading("in", Codecs.STRING, Codecs.LONG).deadLetters("bad").writing(OUT);
     }
@@ -94,7 +97,13 @@ abstract class StagedTimes {
                         (long) arguments[1],
                         (int) arguments[2],
                         (int) arguments[3],
-                        (Consumer<Result<Records>>) arguments[4]);
+                        result -> {
+                            if (result instanceof Result.Ok<Records>(Records read)
+                                    && ((Partition) arguments[0]).topic().equals("in")) {
+                                inputRecordsRead += read.count();
+                            }
+                            ((Consumer<Result<Records>>) arguments[4]).accept(result);
+                        });
     }
 
     /** Returns one that has ranges on two workers. */

@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -180,6 +181,49 @@ class TimeLeapsTest extends StagedTimes {
             follow("skip-record", false);
             assertPublished(1 + keys.size(), 0, 1);
         }
+    }
+
+    @Test
+    void soDoTheRangesThatShareAPartitionSinceAGrowth() {
+        start(TimeLeapsTest::job, 0);
+        operator.client().command(new Command.Rescale(2), _ -> {});
+        runSeconds(10);
+        cluster.kafka().grow("in", 3);
+        runSeconds(10);
+        List<String> keys = IntStream.range(0, 120)
+                .mapToObj(key -> "k" + key)
+                .filter(key -> scenario.partitionOf(key, 3) == 2)
+                .toList();
+        produce(2, keys.getFirst(), now() - DAY, now());
+        for (int partition : List.of(0, 1)) {
+            String key = keysOf(partition).stream()
+                    .filter(it -> scenario.partitionOf(it, 3) == partition)
+                    .findFirst()
+                    .orElseThrow();
+            produce(partition, key, now(), now());
+        }
+        runSeconds(2);
+
+        hostThatReadsNothing = hostsWith(1).getFirst();
+        runSeconds(5);
+        produce(2, keys.getFirst(), now(), now());
+        runSeconds(5);
+        keys.forEach(key -> produce(2, key, now() - DAY, now()));
+        hostThatReadsNothing = "";
+        runSeconds(10);
+
+        assertPublished(4, keys.size(), 0);
+    }
+
+    @Test
+    void aSoundBacklogOfLargeLeapsIsNotReadManyTimes() {
+        int records = 1_000;
+        String key = keyLike("k".repeat(20_000));
+
+        readAsBacklog(() -> IntStream.range(0, records).forEach(i -> send(key, now() - (records - i) * 300_000L)));
+
+        assertPublished(records, 0, 0);
+        assertThat(inputRecordsRead).isBetween(records, 4 * records);
     }
 
     private static Job job() {

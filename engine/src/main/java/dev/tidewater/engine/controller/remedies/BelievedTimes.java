@@ -64,7 +64,7 @@ final class BelievedTimes {
     void onReport(Report report) {
         for (RangeStatus range : report.ranges()) {
             Sites.questionedLeapOf(range)
-                    .filter(site -> sites.isPassedByARangeOf(range.range().partition(), site))
+                    .filter(site -> sites.isPassedByAReader(range.range().partition(), site))
                     .ifPresent(passedByOthers::add);
         }
     }

@@ -31,9 +31,22 @@ final class Sites {
         return tenuresAt(site).allMatch(tenure -> hasPassed(tenure, site));
     }
 
-    /** After a growth, the ranges of other partitions may read the site's from a later offset on. */
-    boolean isPassedByARangeOf(int partition, CallSite site) {
-        return tenuresAt(site).anyMatch(tenure -> tenure.range().partition() == partition && hasPassed(tenure, site));
+    /**
+     * Whether some range has read a record and gone by it. After a growth, other homes' ranges may have begun beyond it.
+     *
+     * @param home one whose ranges are known to read it
+     */
+    boolean isPassedByAReader(int home, CallSite site) {
+        boolean isReadByAll = state.layout().inputs().stream()
+                .filter(input -> input.stage().equals(site.stage()))
+                .flatMap(input -> input.state().growths().stream())
+                .flatMap(growth -> growth.startsIn(site.partition().index()).values().stream())
+                .allMatch(start -> start <= site.offset());
+        return tenuresAt(site)
+                .filter(tenure -> hasPassed(tenure, site))
+                .mapToInt(tenure -> tenure.range().partition())
+                .anyMatch(itsHome ->
+                        isReadByAll || itsHome == home || partitionOf(site).equals(OptionalInt.of(itsHome)));
     }
 
     private boolean hasPassed(EpochState tenure, CallSite site) {

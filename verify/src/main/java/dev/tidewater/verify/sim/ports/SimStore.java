@@ -41,6 +41,7 @@ public final class SimStore {
     private final IdentityHashMap<NavigableMap<String, byte[]>, String> places = new IdentityHashMap<>();
     private final List<Runnable> hung = new ArrayList<>();
     private boolean hangs;
+    private long uploadNanosPerByte;
 
     public SimStore(World world) {
         this.world = world;
@@ -140,6 +141,11 @@ public final class SimStore {
         };
     }
 
+    /** Each process's uploads then share a link of this speed. */
+    public void limitUploads(long bytesPerSecond) {
+        uploadNanosPerByte = Timeline.SECONDS / bytesPerSecond;
+    }
+
     public Session connect(String host) {
         return new Session(host);
     }
@@ -148,6 +154,7 @@ public final class SimStore {
     public final class Session implements ObjectStore {
         private final String host;
         private long nanosSpent;
+        private long linkFreeNanos;
 
         private Session(String host) {
             this.host = host;
@@ -157,6 +164,9 @@ public final class SimStore {
         public void upload(String name, Disk disk, long size) throws IOException {
             byte[] bytes = disk.read(name, 0, (int) size);
             world.timeline().observe(bytes);
+            long now = world.timeline().now();
+            linkFreeNanos = Math.max(linkFreeNanos, now) + size * uploadNanosPerByte;
+            nanosSpent = Math.max(nanosSpent, linkFreeNanos - now);
             NavigableMap<String, byte[]> target = mounted();
             boolean right = !wrongMounts.containsKey(host);
             if (!right) {
