@@ -27,6 +27,8 @@ public record Output<K, V>(
 
     public Output {
         keyCodec = keyCodec.forKeys();
+        // This throws if two workers could give one key different bytes.
+        String unused = keyCodec.keyFormat();
         if (kind != Kind.INTERNAL && keyCodec instanceof RemoteSchemaCodec<K> remote) {
             keyCodec = remote.forOutput(topic, true).keepingPublishedKeys(kind == Kind.UPSERTS);
         }

@@ -81,7 +81,7 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
             List<String> loose = shape.label().equals("object") ? looseProperties(each, mapper) : List.of();
             if (loose.size() > 1) {
                 throw new IllegalArgumentException(
-                        "%s cannot be part of a key in JSON, since Java lists the getters of %s in no fixed order. Give it a @JsonPropertyOrder of all its properties. If keys are stored already, the refusal of an upgrade shows their order"
+                        "%s cannot be part of a key in JSON, since Java lists the getters of %s in no fixed order. Give it a @JsonPropertyOrder of all its properties. If keys are stored already, the refusal of an upgrade shows their order. For an output, take the order of its published keys"
                                 .formatted(each.getRawClass().getName(), loose));
             }
             return shape;

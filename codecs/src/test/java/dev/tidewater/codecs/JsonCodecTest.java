@@ -8,6 +8,8 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Output;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -150,6 +152,13 @@ class JsonCodecTest {
                 JsonCodec.mapper().addMixIn(Slot.class, InOrder.class).build();
 
         assertThatThrownBy(() -> JsonCodec.of(Key.class).keyFormat()).hasMessageContaining("[night, peak]");
+        assertThatThrownBy(() -> Output.upserts("out", JsonCodec.of(Key.class), Codecs.LONG))
+                .hasMessageContaining("@JsonPropertyOrder");
+        assertThat(Output.upserts("out", JsonCodec.of(Slot.class, ordering), Codecs.LONG)
+                        .keyCodec()
+                        .encodeOutput(new Slot(1)))
+                .asString(UTF_8)
+                .isEqualTo("{\"hour\":1,\"peak\":false,\"night\":true}");
         assertThat(JsonCodec.of(Key.class, ordering).keyFormat()).isEqualTo("json");
         assertThat(JsonCodec.of(Key.class).encode(new Key("a", List.of(new Slot(1)))))
                 .isNotEmpty();

@@ -55,10 +55,7 @@ class ChangingGraphIT {
                         "--param=graph=large",
                         "--start=extras=group:old",
                         "--start=" + Instant.ofEpochSecond(3));
-                Path guestsLog = cluster.directory().resolve("logs/c-new1.log");
-                await().atMost(Run.PATIENCE)
-                        .ignoreExceptions()
-                        .until(() -> Files.readString(guestsLog).contains("Changing to graph"));
+                awaitTheFirstGuestsChange(cluster);
                 cluster.kill("c1");
                 upgrade.succeeds();
                 cluster.runCold("rescale", 2).succeeds();
@@ -87,6 +84,36 @@ class ChangingGraphIT {
                 System.out.println("The longest pauses between results, in ms: " + longestPauses(kafka));
             }
         }
+    }
+
+    @Test
+    void aChangeThatWasInterruptedIsFinishedByTheSameCommand() throws Exception {
+        Path jar = JobJar.write(directory.resolve("growing.jar"), Growing.class);
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            cluster.upCold("--jar", jar, "--workers=1", "--partitions=1", "--unflushed", "--worker-heap=256m")
+                    .succeeds();
+            StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+            try (Visitors visitors = new Visitors(kafka)) {
+                Run interrupted = cluster.runCold("upgrade", "--param=graph=timed", "--no-savepoint");
+                await().atMost(Run.PATIENCE).until(() -> cluster.running().contains("c-new1"));
+                interrupted.terminate();
+                assertThat(interrupted.exitCode()).isNotZero();
+                awaitTheFirstGuestsChange(cluster);
+
+                cluster.runCold("upgrade", "--param=graph=timed", "--no-savepoint")
+                        .succeeds();
+
+                assertThat(cluster.running()).noneMatch(id -> id.startsWith("c-new"));
+                Visitors.awaitCounts(kafka, "counts", 1, visitors.stop());
+            }
+        }
+    }
+
+    private static void awaitTheFirstGuestsChange(TestCluster cluster) {
+        Path log = cluster.directory().resolve("logs/c-new1.log");
+        await().atMost(Run.PATIENCE)
+                .ignoreExceptions()
+                .until(() -> Files.readString(log).contains("Changing to graph"));
     }
 
     /** Adds to the command what each refusal says to give. */

@@ -32,6 +32,8 @@ class KafkaConnectIT {
         try (Postgres database = new Postgres();
                 TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             database.execute(Files.readString(EXAMPLE.resolve("shop.sql")));
+            database.execute(
+                    "alter table customers add column plan text default 'basic'; update customers set plan = null where id = 1");
             cluster.upCold("--job=orders", "--workers=1", "--partitions=2", "--unflushed", "--worker-heap=256m")
                     .succeeds();
             StockKafka kafka = new StockKafka(cluster.status().bootstrap());
@@ -56,6 +58,10 @@ class KafkaConnectIT {
                     .filteredOn(record -> new String(record.key(), UTF_8).equals("{\"id\":11}"))
                     .map(record -> record.value() == null)
                     .containsExactly(false, true);
+            assertThat(kafka.read("shop.public.customers"))
+                    .filteredOn(record -> record.value() != null)
+                    .as("a NULL in a column that has a default")
+                    .anyMatch(record -> new String(record.value(), UTF_8).contains("\"name\":\"Ann\",\"plan\":null"));
             assertThat(kafka.read("shop.rejects")).isEmpty();
         }
     }

@@ -7,8 +7,10 @@ import java.util.Optional;
  *
  * @param started tells it from a later process with the same pid
  * @param http the base URL of its API, unless it is the broker
+ * @param guestAddress where it listens, if it is a controller that is not one of the cluster's own
  */
-public record Member(String id, String kind, long pid, String started, Optional<String> http) {
+public record Member(
+        String id, String kind, long pid, String started, Optional<String> http, Optional<String> guestAddress) {
     static final String BROKER = "broker";
     static final String CONTROLLER = "controller";
     static final String WORKER = "worker";

@@ -179,8 +179,7 @@ final class Starter {
         List<String> arguments = new ArrayList<>(List.of(own));
         arguments.addAll(record.blueprint().job().toArguments());
         arguments.add("--bootstrap=" + record.bootstrap());
-        arguments.add("--controllers="
-                + Stream.concat(record.controllers().stream(), guest.stream()).collect(Collectors.joining(",")));
+        arguments.add("--controllers=" + controllerAddresses().collect(Collectors.joining(",")));
         arguments.add(
                 "--store=" + record.blueprint().store().orElse(directory.store().toString()));
         arguments.add("--http=" + http);
@@ -193,6 +192,14 @@ final class Starter {
         arguments.addAll(
                 security.nodeArguments(directory, record.blueprint().bootstrap().isEmpty()));
         start(id, kind, arguments, Optional.of(security.urlOf(http)));
+    }
+
+    /** A guest that an interrupted upgrade has left may be the leader. */
+    private Stream<String> controllerAddresses() {
+        Stream<String> guests =
+                record.alive(Member.CONTROLLER).stream().flatMap(member -> member.guestAddress().stream());
+        return Stream.concat(record.controllers().stream(), Stream.concat(guests, guest.stream()))
+                .distinct();
     }
 
     /** Clients have been told a controller's address, so it keeps that through an upgrade. */
@@ -230,7 +237,12 @@ final class Starter {
         try {
             Process process = builder.start();
             Member member = new Member(
-                    id, kind, process.pid(), StartTimes.of(process.pid()).orElse(""), http);
+                    id,
+                    kind,
+                    process.pid(),
+                    StartTimes.of(process.pid()).orElse(""),
+                    http,
+                    guest.filter(_ -> id.startsWith(GUEST)));
             children.add(new Child(member, process, logStart));
             record = record.with(member);
             write();

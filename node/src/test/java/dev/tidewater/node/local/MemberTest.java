@@ -14,7 +14,8 @@ class MemberTest {
     void neverSignalsAnotherProcessThatHasItsPid() throws Exception {
         Process stranger = new ProcessBuilder("cat").start();
         try {
-            Member earlier = new Member("w1", Member.WORKER, stranger.pid(), "long ago", Optional.empty());
+            Member earlier =
+                    new Member("w1", Member.WORKER, stranger.pid(), "long ago", Optional.empty(), Optional.empty());
 
             Stopper.stop(List.of(earlier));
             earlier.kill();
@@ -33,8 +34,8 @@ class MemberTest {
         try {
             long pid = Long.parseLong(parent.inputReader().readLine());
             await().until(() -> parent.info().command().orElse("").endsWith("cat"));
-            Member member =
-                    new Member("w1", Member.WORKER, pid, StartTimes.of(pid).orElseThrow(), Optional.empty());
+            Member member = new Member(
+                    "w1", Member.WORKER, pid, StartTimes.of(pid).orElseThrow(), Optional.empty(), Optional.empty());
             assertThat(member.isAlive()).isTrue();
 
             member.kill();
