@@ -30,9 +30,11 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     private final OutputIds ids;
 
     /** The header of what it writes. Null unless it has a subject. */
-    private final @Nullable RegistryLookup<byte[]> header;
+    private volatile @Nullable RegistryLookup<byte[]> header;
 
-    private volatile List<Integer> publishedIds = List.of();
+    // Guarded by this.
+    private List<Integer> publishedIds = List.of();
+    private boolean isHeaderInUse;
 
     // A codec shares these with those that are made from it.
     private final Map<Integer, RegistryLookup<RegistryFormat.Reader<T>>> readers;
@@ -63,9 +65,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.subject = subject;
         this.isSubjectChosen = isSubjectChosen;
         this.ids = ids;
-        this.header = subject == null
-                ? null
-                : new RegistryLookup<>(registry, () -> ids.prefixOf(publishedIds, format, subject, registry));
+        this.header = lookUpHeader(List.of());
         this.readers = origin.readers;
         this.variants = origin.variants;
     }
@@ -99,8 +99,18 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     @Override
-    public void onPublishedWith(List<Integer> schemaIds) {
+    public synchronized void onPublishedWith(List<Integer> schemaIds) {
+        if (isHeaderInUse || schemaIds.equals(publishedIds)) {
+            return;
+        }
         publishedIds = List.copyOf(schemaIds);
+        // A warm-up may have chosen an id already, and as a rule the right one.
+        RegistryLookup<byte[]> chosen = header;
+        if (chosen == null
+                || !chosen.isAnswered()
+                || publishedIds.indexOf(outputSchemaId().orElseThrow()) != 0) {
+            header = lookUpHeader(publishedIds);
+        }
     }
 
     @Override
@@ -109,8 +119,9 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     @Override
-    public void requireOutputSchema() {
+    public synchronized void requireOutputSchema() {
         header();
+        isHeaderInUse = true;
     }
 
     @Override
@@ -174,12 +185,20 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
                 any -> new SchemaRegistryCodec<>(this, itsStored, itsSubject, isChosen, itsIds));
     }
 
+    private @Nullable RegistryLookup<byte[]> lookUpHeader(List<Integer> recorded) {
+        String name = subject;
+        return name == null
+                ? null
+                : new RegistryLookup<>(registry, () -> ids.prefixOf(recorded, format, name, registry));
+    }
+
     private byte[] header() {
-        if (header == null) {
+        RegistryLookup<byte[]> lookup = header;
+        if (lookup == null) {
             throw new IllegalStateException(
                     "a codec that is in(registry) needs a subject to write; give it to an Output as it is, or call withSubject(...)");
         }
-        return header.get();
+        return lookup.get();
     }
 
     private RegistryFormat.Reader<T> readerOf(int id) {

@@ -98,6 +98,8 @@ class OutputIdsTest {
         RemoteSchemaCodec<Id> keys = (RemoteSchemaCodec<Id>)
                 Output.upserts("accounts", JsonCodec.of(Id.class).in(registry, schema), Codecs.STRING)
                         .keyCodec();
+        // As the warm-up of a worker does, before it has an assignment.
+        assertThat(keys.encodeOutput(new Id(0))).isNotEmpty();
         keys.onPublishedWith(recorded);
         return keys;
     }
