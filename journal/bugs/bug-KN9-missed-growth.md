@@ -17,4 +17,5 @@ Beyond 100,000 records it reads 4 MiB at a time, not 128 KiB, and `status` says 
 
 ## Cost
 Before a job is created, or a table added, one controller reads the whole of each partition that has fewer than 128 keys, one after another. The load reads the same records afterwards.
+In one run with a local broker, 2 million versions of 100 bytes took at most 2.3 s. At that rate 960 such partitions would take 37 minutes.
 A table with more keys, or a compacted one, costs what it did. Workers, outputs, restarts and rescales are not affected.

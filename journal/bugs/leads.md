@@ -21,7 +21,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 
 ## Since d85756c7
 - Late records of one instant from two partitions may be reordered behind `joinAsOf`, as in [TM1](bug-TM1-marks-reorder-an-instant.md). After a growth, a record there that is on time may overtake its key's late one.
-- An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.
+- A restore onto other partitions in mid-load drops the pending tombstones.
 - A dry call takes a pending schema for acceptance.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.

@@ -142,6 +142,7 @@ final class Export {
         out.writeStringField("topic", place.input().topic());
         out.writeNumberField("partition", place.partition());
         writePosition(new SlicePosition(part.range().slice(), part.offset(), part.watermark()));
+        out.writeNumberField("cut_at", part.offset());
         Optional<TopicId> topicId = place.input().topicId();
         if (topicId.isPresent()) {
             out.writeStringField("topic_id", topicId.get().toString());

@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
+import dev.tidewater.engine.storage.checkpoint.InputPast;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
@@ -21,10 +22,12 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The offsets and watermarks of an export's ranges, so that a job can go on exactly where its savepoint was cut. Thread-safe. */
@@ -32,6 +35,7 @@ final class ExportedRanges implements StartPositions {
     private final Map<String, Savepoint.Input> inputs = new HashMap<>();
     private final Map<Integer, List<Checkpoint>> parts = new HashMap<>();
     private final Map<String, Long> highestWatermarks = new HashMap<>();
+    private final Set<String> rewoundStages = new HashSet<>();
     private final ExportedRulings rulings = new ExportedRulings();
 
     ExportedRulings rulings() {
@@ -85,12 +89,21 @@ final class ExportedRanges implements StartPositions {
         }
         Stream.concat(Stream.of(whole), leads.stream())
                 .forEach(position -> highestWatermarks.merge(input.stage(), position.watermark(), Math::max));
+        // What held at the cut need not hold at an earlier offset.
+        boolean isRewound = whole.offset() < line.optionalNumber("cut_at").orElse(0);
+        if (isRewound) {
+            rewoundStages.add(input.stage());
+        }
         Range range = new Range(stage.idOf((int) partition), whole.slice());
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
                         .withBroadcastPast(ExportedPast.readBroadcast(line))
                         .withReadEnds(readEndsOf(line))
-                        .withUnreadSince(line.optionalNumber("unread_since").orElse(0), 0)
+                        .withUnreadSince(
+                                isRewound
+                                        ? 0
+                                        : line.optionalNumber("unread_since").orElse(0),
+                                0)
                         .stoppingBefore(futureRecordsOf(line))
                         .noting(notesOf(line)));
     }
@@ -103,7 +116,8 @@ final class ExportedRanges implements StartPositions {
                     "the files have no range of stage " + stage.stage().name()
                             + ", so they do not say where it is to start. If it is new, add a second --start for it: earliest, latest or a file of offsets");
         }
-        return input.withVerdicts(rulings.verdictsOf(input.stage()));
+        InputPast past = rewoundStages.contains(input.stage()) ? input.past().withoutBegun() : input.past();
+        return input.withPast(past).withVerdicts(rulings.verdictsOf(input.stage()));
     }
 
     @Override

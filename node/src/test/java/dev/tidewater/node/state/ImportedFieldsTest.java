@@ -392,6 +392,19 @@ class ImportedFieldsTest {
                 .allMatch(lines -> lines.contains("\"at\":5,\"value\":null"));
     }
 
+    @Test
+    void aRangeThatIsRewoundByHandNoLongerSaysThatItHasBegunOrWhatIsUnread() throws IOException {
+        Job job = keeping(Codecs.LONG);
+        String begun = range("in", 0, 0).replace("}", ",\"begun\":true,\"unread_since\":99}");
+        String export = export(write(job, begun, Set.of(), ExportFiles::positions), job);
+        String rewound = export.replace("\"offset\":7", "\"offset\":0");
+
+        assertThat(export(write(job, export, Set.of(), ExportFiles::positions), job))
+                .contains("begun", "unread_since");
+        assertThat(export(write(job, rewound, Set.of(), ExportFiles::positions), job))
+                .doesNotContain("begun", "unread_since");
+    }
+
     private static String range(String stage, int partition, long watermark) {
         return "{'type':'range','stage':'%1$s','topic':'%1$s','partition':%2$d,'slice':'%3$s','offset':7,'watermark':%4$d,'ahead':[]}%n"
                 .formatted(stage, partition, Slice.ALL, watermark)

@@ -40,6 +40,10 @@ public record InputPast(
         return new InputPast(Optional.of(begun), loadStartMillis, retention, acceptedGaps, joinOrder);
     }
 
+    public InputPast withoutBegun() {
+        return new InputPast(Optional.empty(), loadStartMillis, retention, acceptedGaps, joinOrder);
+    }
+
     public InputPast withLoadStart(long millis) {
         return new InputPast(hasBegun, Optional.of(millis), retention, acceptedGaps, joinOrder);
     }
