@@ -309,6 +309,7 @@ final class Leader implements RpcEndpoint.Handler {
                 if (state.findTenure(checkpoint.epoch())
                         .filter(tenure -> !tenure.standsAlone())
                         .isPresent()) {
+                    Fallbacks.handOn(context, checkpoint);
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
                 }
             }
@@ -421,6 +422,7 @@ final class Leader implements RpcEndpoint.Handler {
     private boolean close(Checkpoint closing) {
         boolean open = state.isOpen(closing.epoch());
         if (open) {
+            Fallbacks.handOn(context, closing);
             decisions.decide(new ControlEvent.Closed(closing));
         }
         return open;
