@@ -1,15 +1,24 @@
-# LD3. Behind `inTimeOrder()`, a service's requests go one at a time
+# LD3. Behind `inTimeOrder()`, a service's requests went one at a time
 
-**Open.** Behind `inTimeOrder()`, a service's requests go one at a time, even for different keys.
+**Fixed.** Requests for different keys now overlap behind `inTimeOrder()`.
 
 ## How it showed
 Found in an outside test of d85756c7. 2,000 keys with a service of 100 ms took 210 s, against 4 s behind a window.
 
 ## Cause
-Probably `RangeTimers.isNextOf`; that is not confirmed.
+A timer could make a request only once it was due. In a source's stage each event moves the watermark past one timer, and the next event waits for that timer. So only one was ever due.
+With little lateness the later timers had not even been set, since their events had not had their turns.
 
-## What is left
-No fix has been tried.
+## Fix
+`TimerForesight` lets a timer ask as soon as the events that have been read show that nothing else can run on its key first. A timer whose event only awaits its turn is run over that event's writes.
+Results still take effect in the order of the log.
+
+Letting other keys' events overtake a waiting timer would have been simpler. We did not build it, since the watermark that a timer sees would then depend on the service's speed.
+While building the fix we found that `removeRange` only forgot a call's own writes, which would have left the event's cells behind. Such a call now deletes the range.
 
 ## Test
-None yet.
+`OrderedRequestsTest`. Its three cases of overlap fail without the fix. Three planted bugs cover the new guards.
+
+## Cost
+None until one of a range's timers has called a service. From then on, a turn that runs events ahead also passes once over the pending events and timers, and an early timer's commit repeats its event's writes.
+More requests can be open at a failover, and so be repeated, up to `maxInFlight` as for events. No message or stored format changes, so the size of the fleet does not matter.

@@ -89,6 +89,7 @@ public final class StateAccess implements KeyState {
     private long walkedBytes;
     private boolean keyIsHot;
     private boolean peeks;
+    private boolean isOverEarlierWrites;
 
     public StateAccess(Shared shared, Misses misses) {
         this(shared, misses, () -> {}, _ -> {});
@@ -111,6 +112,7 @@ public final class StateAccess implements KeyState {
         pins = newPins;
         lastAbsent = null;
         keyIsHot = hot;
+        isOverEarlierWrites = false;
         callNumber = ++shared.calls;
         bytesRead = 0;
         copiedBytes = 0;
@@ -121,6 +123,12 @@ public final class StateAccess implements KeyState {
             listWalks.clear();
         }
         writes.clear();
+    }
+
+    /** Follows {@link #begin}, and takes an earlier call's writes for its own. They may reach the cache while it is parked. */
+    public void beginOver(WriteSet earlier) {
+        writes.setTo(earlier);
+        isOverEarlierWrites = true;
     }
 
     /** While this is set, the first read of stored state may miss, but is never answered. Such a call must not be resumed. */
@@ -298,7 +306,8 @@ public final class StateAccess implements KeyState {
         if (CellNames.compare(from, until) >= 0) {
             return;
         }
-        List<byte[]> few = fewCachedNames(from, until);
+        // To forget an earlier call's write would not undo it.
+        List<byte[]> few = isOverEarlierWrites ? null : fewCachedNames(from, until);
         if (few != null) {
             writes.forget(from, until);
             few.forEach(name -> put(name, null));

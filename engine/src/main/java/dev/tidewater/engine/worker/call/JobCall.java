@@ -555,7 +555,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private void begin(CachedKey ofKey) {
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         if (earlierWrites != null) {
-            access.writes().setTo(earlierWrites);
+            access.beginOver(earlierWrites);
         }
         timers.begin(watermark, leastNowMillis);
         emissions.clear();

@@ -111,7 +111,11 @@ final class CallRunner {
         pending.call = call;
         call.peek(pending.peeks);
         if (!call.isParked()) {
-            call.runOver(earlierWrites);
+            PendingCall setter = pending.peeks ? null : pending.setter;
+            call.runOver(
+                    setter == null
+                            ? earlierWrites
+                            : Objects.requireNonNull(setter.call).writes());
         }
         if (pending.peeks) {
             workshop.running().markAhead();

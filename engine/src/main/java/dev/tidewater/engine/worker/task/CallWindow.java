@@ -51,6 +51,7 @@ final class CallWindow {
     private final RangeInput input;
     private final RangeCache cache;
     private final @Nullable RangeTimers timers;
+    private final @Nullable TimerForesight foresight;
     private final RangeKeys keys;
     private final @Nullable BroadcastGate broadcasts;
     private final UndeclaredStates.OfRange undeclared;
@@ -69,6 +70,9 @@ final class CallWindow {
     private long headSinceNanos;
     private long headWaitsSinceNanos;
     private int timerTurnsUntilSearch;
+    /** Since the last search for timers. */
+    private boolean haveEventsAdvanced;
+
     private boolean spareHoldsEvent;
 
     CallWindow(
@@ -89,6 +93,7 @@ final class CallWindow {
         this.input = input;
         this.cache = cache;
         this.timers = timers;
+        this.foresight = timers == null ? null : new TimerForesight(timers, keys);
         this.keys = keys;
         this.calls = new PendingCalls(workshop, input, timers);
         this.runner = new CallRunner(
@@ -159,6 +164,9 @@ final class CallWindow {
         running.enter(partition, due);
         Outcome outcome =
                 running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
+        if (foresight != null && outcome instanceof Outcome.Asks) {
+            foresight.onTimerAsked();
+        }
         if (outcome instanceof Outcome.Waits && !wasStarted) {
             timerTurnsUntilSearch = 0;
         }
@@ -180,6 +188,10 @@ final class CallWindow {
         timerTurnsUntilSearch -= wasTimer ? 1 : 0;
         List<PendingCall> cancelled = cancelledByHead(key);
         PendingCall retired = head;
+        if (retired != null && retired.foreseen != null) {
+            retired.foreseen.onSetterRetiring();
+            retired.foreseen = null;
+        }
         discard(retired);
         cancelled.forEach(this::discard);
         PendingCall next = calls.onKeyChanged(key, retired);
@@ -229,7 +241,11 @@ final class CallWindow {
         }
         searchTimersIfDue();
         do {
-            if (!(runNext(woken) || runNext(timersToStart) || runNext(eventsToStart) || searchEvents())) {
+            if (!(runNext(woken)
+                    || runNext(timersToStart)
+                    || runNext(eventsToStart)
+                    || searchEvents()
+                    || foreseeTimers())) {
                 return false;
             }
         } while (loop.nanos() <= deadlineNanos);
@@ -289,6 +305,8 @@ final class CallWindow {
 
     private void beginAgain(PendingCall pending) {
         workshop.facilities().ports().witness().sawCallBeginAgain(pending.key.cached.bytes());
+        discard(pending.foreseen);
+        pending.foreseen = null;
         runner.reset(pending);
     }
 
@@ -322,6 +340,7 @@ final class CallWindow {
             return true;
         }
         advance(pending, false);
+        haveEventsAdvanced |= pending.work instanceof PendingCall.OfEvent;
         if (pending.hasEnded && pending.key.misses && pending.later != null && !pending.later.hasEnded) {
             // Not behind the events that have yet to start, since a key's misses follow one another.
             woken.addFirst(pending.later);
@@ -351,6 +370,9 @@ final class CallWindow {
                     PendingCall pending = calls.addEvent(
                             key, batch, index, rank, keys.watermarkForEventOf(key, watermark), wallMillis);
                     pending.awaitsJudgement = awaitsJudgement;
+                    if (foresight != null) {
+                        foresight.onEventFound(pending, watermark);
+                    }
                     if (pending.key.events.size() == 1 || pending.key.misses) {
                         enqueue(pending, eventsToStart);
                     }
@@ -374,18 +396,41 @@ final class CallWindow {
 
     /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */
     private void searchTimersIfDue() {
-        if (timers == null || timerTurnsUntilSearch > 0) {
+        if (timers == null || foresight == null || timerTurnsUntilSearch > 0) {
             return;
         }
+        haveEventsAdvanced = false;
         long nowMillis = nowMillis(timers.nowMillis());
         Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
         long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
         timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));
+        if (foresight.isInUse() && domain == Timer.Domain.EVENT_TIME) {
+            for (PendingCall event : calls.events()) {
+                foresight.timerAfter(event).ifPresent(timer -> addForeseen(event, timer, nowMillis));
+            }
+        }
         // Timers that were set since the last search can be due before those that it left waiting for room.
         timersToStart.forEach(left -> left.isQueued = false);
         timersToStart.clear();
-        calls.idleTimers(domain).forEach(pending -> enqueue(pending, timersToStart));
+        calls.idleTimers(domain, foresight::isNextOfItsKey).forEach(pending -> enqueue(pending, timersToStart));
         timerTurnsUntilSearch = calls.timerCount() / 4;
+    }
+
+    /** Returns whether the events that have run since the last search have let it find timers to start. */
+    private boolean foreseeTimers() {
+        if (foresight == null || !foresight.isInUse() || !haveEventsAdvanced) {
+            return false;
+        }
+        timerTurnsUntilSearch = 0;
+        searchTimersIfDue();
+        return !timersToStart.isEmpty();
+    }
+
+    private void addForeseen(PendingCall setter, KeyedTimer timer, long nowMillis) {
+        if (calls.of(timer) == null && addTimer(timer, nowMillis)) {
+            setter.foreseen = Objects.requireNonNull(calls.of(timer));
+            setter.foreseen.setter = setter;
+        }
     }
 
     /** Returns whether there was room for it. */
@@ -420,11 +465,15 @@ final class CallWindow {
             return;
         }
         head = pending == head ? null : head;
+        discard(pending.foreseen);
         runner.retire(pending);
         calls.remove(pending);
         if (calls.isEmpty()) {
             List.of(woken, timersToStart, eventsToStart).forEach(Deque::clear);
             timerTurnsUntilSearch = 0;
+            if (foresight != null) {
+                foresight.forgetEvents();
+            }
         }
     }
 
@@ -436,6 +485,9 @@ final class CallWindow {
     }
 
     private boolean isNextOfItsKey(PendingCall pending) {
-        return pending == head || pending.hasAsked || calls.isNextOfItsKey(pending);
+        return pending == head
+                || pending.hasAsked
+                || calls.isNextOfItsKey(pending)
+                || (foresight != null && foresight.isNextOfItsKey(pending));
     }
 }

@@ -139,6 +139,14 @@ final class PendingCall {
     @Nullable
     PendingCall later;
 
+    /** For a timer, the event that sets it, until that has retired. See {@link TimerForesight}. */
+    @Nullable
+    PendingCall setter;
+
+    /** For an event, the timer whose setter it is. */
+    @Nullable
+    PendingCall foreseen;
+
     /** Whether it has run to its end, so that its pages are loaded. */
     boolean hasEnded;
 
@@ -165,6 +173,15 @@ final class PendingCall {
         this.watermark = watermark;
         this.rank = rank;
         this.share = share;
+    }
+
+    /** Says that its setter is taking effect. It was run over those writes, so they do not make it stale. */
+    void onSetterRetiring() {
+        setter = null;
+        version++;
+        if (call != null) {
+            call.runOver(null);
+        }
     }
 
     boolean hasFailed() {

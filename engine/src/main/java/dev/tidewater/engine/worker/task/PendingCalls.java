@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,16 +123,20 @@ final class PendingCalls {
         return Stream.concat(events.stream(), byTimer.values().stream()).toList();
     }
 
+    Iterable<PendingCall> events() {
+        return events;
+    }
+
     /** The timers of one domain that are not under way, about in the order of their turns. */
-    List<PendingCall> idleTimers(Timer.Domain domain) {
+    List<PendingCall> idleTimers(Timer.Domain domain, Predicate<PendingCall> isForeseen) {
         List<PendingCall> idle = new ArrayList<>();
         long watermark = byTimer.isEmpty() || domain != Timer.Domain.EVENT_TIME ? Long.MAX_VALUE : watermark();
         byTimer.forEach((timer, pending) -> {
-            // One that is not due can only peek, and does that once.
+            // One that is neither due nor foreseen can only peek, and does that once.
             boolean canGoOn = pending.attempts == 0 || timer.timer().atMillis() <= watermark;
-            if (canGoOn
-                    && pending.phase == PendingCall.Phase.IDLE
-                    && timer.timer().domain() == domain) {
+            if (pending.phase == PendingCall.Phase.IDLE
+                    && timer.timer().domain() == domain
+                    && (canGoOn || isForeseen.test(pending))) {
                 idle.add(pending);
             }
         });
