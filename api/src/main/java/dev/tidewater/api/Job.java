@@ -134,21 +134,17 @@ public record Job(List<Stage<?, ?>> stages) {
 
     /** Whether any state has a time to live in event time. */
     public boolean expiresInEventTime() {
-        return stages.stream().anyMatch(stage -> expiresInEventTime(stage));
+        return stages.stream().anyMatch(stage -> StoredExpiry.isInEventTime(stage));
     }
 
     /** Whether the time of a stage's events can reach state that has a time to live in event time, there or in a later stage. */
     public boolean expiresStateByTimesOf(Stage<?, ?> stage) {
-        return expiresInEventTime(stage)
+        return StoredExpiry.isInEventTime(stage)
                 || stages.stream()
                         .filter(reader -> reader.isInternal() && stage.sendsTo(reader.input()))
                         .anyMatch(reader -> reader.takesOnlyRowsFrom(stage)
-                                ? expiresInEventTime(reader)
+                                ? StoredExpiry.isInEventTime(reader)
                                 : expiresStateByTimesOf(reader));
-    }
-
-    private static boolean expiresInEventTime(Stage<?, ?> stage) {
-        return StoredExpiry.of(stage).values().stream().anyMatch(expiry -> expiry.domain() == Timer.Domain.EVENT_TIME);
     }
 
     /** @throws IllegalArgumentException unless each internal topic is written by earlier stages and read by a later one */

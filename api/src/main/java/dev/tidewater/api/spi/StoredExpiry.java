@@ -40,6 +40,11 @@ public record StoredExpiry(StateSpec declared, Timer.Domain domain) {
         return name.equals(declared.name() + (declared instanceof ListSpec<?> ? Expiry.QUEUE : Expiry.STAMPED));
     }
 
+    /** Whether any of a stage's states expires in event time. */
+    public static boolean isInEventTime(Stage<?, ?> stage) {
+        return of(stage).values().stream().anyMatch(expiry -> expiry.domain() == Timer.Domain.EVENT_TIME);
+    }
+
     /** The names under which a stage stores what expires by the time of day. */
     public static Set<String> storedByTimeOfDay(Stage<?, ?> stage) {
         return of(stage).values().stream()

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
+import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -44,12 +47,7 @@ class ExpiredReadsTest {
     @ParameterizedTest
     @EnumSource
     void aReadDoesNotShowAnEntryThatHasExpiredAndIsNotYetDeleted(Timer.Domain domain) {
-        Trace.silence();
-        cluster = new Cluster(world, scenario, _ -> job(domain));
-        cluster.start();
-        operator = new Operator(world, scenario, cluster, Optional::empty);
-        operator.client().command(new Command.Rescale(1), _ -> {});
-        runSeconds(5);
+        start(job(domain));
         send("first");
         runSeconds(2);
         send("second");
@@ -67,6 +65,43 @@ class ExpiredReadsTest {
         }
     }
 
+    /** The sweep at 320 s deletes the first entry, and the next is not before 360 s. The second entry ends at 325 s. */
+    @Test
+    void norDoesOneInALaterStageOfAnIdleJob() {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(Job.reading("in", Codecs.STRING, Codecs.STRING)
+                        .eventTime(EventTime.<String>ofRecords(Duration.ofSeconds(1))
+                                .idleAfter(Duration.ofSeconds(1))))
+                .keyBy(_ -> "ann", Codecs.STRING, Codecs.STRING)
+                .<String>process(
+                        "later", (_, value, context, _) -> context.state(SEEN).put(value, true))
+                .inStage(stage -> stage.expiring(SEEN, new Ttl(Timer.Domain.EVENT_TIME, Duration.ofSeconds(320)))
+                        .answering(ExpiredReadsTest::entries))
+                .to(StagedChange.BILLS);
+        start(pipeline.job());
+        send("first");
+        runSeconds(5);
+        send("second");
+        runSeconds(318);
+        assertThat(read(Optional.empty())).asString().isEqualTo("[second=true]");
+        runSeconds(7);
+
+        assertThat(read(Optional.empty())).asString().isEqualTo("[]");
+    }
+
+    private void start(Job job) {
+        Trace.silence();
+        cluster = new Cluster(world, scenario, _ -> job);
+        cluster.start();
+        operator = new Operator(world, scenario, cluster, Optional::empty);
+        operator.client().command(new Command.Rescale(1), _ -> {});
+        runSeconds(5);
+    }
+
+    private static byte[] entries(String key, KeyState state) {
+        return Codecs.STRING.encode(state.state(SEEN).entries().toString());
+    }
+
     private List<String> namesOf(byte[] start, int limit, JobSchema.Formats formats) {
         CellReader cells = new CellReader()
                 .reset(read(Optional.of(new Selection(start, CellNames.endOfState(start), limit, formats))));
@@ -82,14 +117,14 @@ class ExpiredReadsTest {
         return Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .eventTime(EventTime.ofRecords(Duration.ZERO))
                 .expiring(SEEN, new Ttl(domain, Duration.ofSeconds(64)))
-                .answering((_, state) ->
-                        Codecs.STRING.encode(state.state(SEEN).entries().toString()))
+                .answering(ExpiredReadsTest::entries)
                 .process((_, value, context) -> context.state(SEEN).put(value, true));
     }
 
     private byte[] read(Optional<Selection> cells) {
         List<Result<ReadAnswer>> answers = new ArrayList<>();
-        operator.client().read(new Request.Read("in", KEY, cells, false), answers::add);
+        operator.client()
+                .read(new Request.Read(cluster.job().stages().getLast().name(), KEY, cells, false), answers::add);
         runSeconds(1);
         return ((Result.Ok<ReadAnswer>) answers.getFirst()).value().view().orElseThrow();
     }

@@ -4,6 +4,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.SkippedTimer;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Loop;
@@ -350,11 +351,11 @@ public final class RangeProcessor {
         return mark;
     }
 
-    /** Marks of earlier stages that are lower than this would make no difference to its timers. */
+    /** Marks of earlier stages that are lower than this would make no difference to its timers or its reads. */
     public long awaitedMark() {
-        boolean readsMarks =
-                workshop.stages().of(sealed.range().partition()).stage().isInternal();
-        return timers == null || !readsMarks ? Long.MAX_VALUE : timers.awaitedWatermark();
+        long awaited = timers == null || !homeStage().isInternal() ? Long.MAX_VALUE : timers.awaitedWatermark();
+        // Whatever can expire has a timer, but that may be due long after a read must stop showing it.
+        return awaited != Long.MAX_VALUE && StoredExpiry.isInEventTime(homeStage()) ? WatermarkRule.NONE : awaited;
     }
 
     /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
