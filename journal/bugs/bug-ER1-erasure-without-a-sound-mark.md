@@ -1,12 +1,18 @@
-# ER1. In two cases, timing still decides whether an erasure drops a late record
+# ER1. Timing can still decide whether an erasure drops a late record
 
-**Open.** Whether `erasedBy` drops an old record can depend on timing if the record is an earlier window's correction, or is among the first of a partition that its topic has just gained.
+**Open.** Whether `erasedBy` drops an old record can depend on timing if the record is among the first of a partition that its topic has just gained, or is a correction of one of the windows that KN12 names.
 
 Found while fixing [JB5](bug-JB5-erasure-differs-in-a-backlog.md).
 
-**Cause.** A new partition begins with the watermark that the job had when it noticed the growth, which is lower if the job was behind. Until the partition's own records pass that, it decides which of them are late.
-And behind a `keyBy`, a window may put a late record into its closing result or into a correction, so there is no one record whose mark could decide.
+## A window's corrections: fixed
+They had no mark, so the erasure judged them as they arrived. They now carry [the turn of the record that caused them](../decisions/late-records-take-turns.md).
+All six cases of `LateTurnsTest.anErasureDropsTheLateResultsOfAWindowWhicheverTopicIsAhead` fail without that.
 
-**What a fix needs.** A watermark for a new partition that follows from the log, although Kafka does not record where in the old partitions a growth came. Windows would have to hold late records as an erasure does.
+## The first records of a new partition: two runs look alike
+A new partition begins with the watermark that the job had when it noticed the growth, which is lower if the job was behind.
 
-**Test.** `ErasureInputsTest.theFirstRecordOfANewPartitionHasTheSameFateWheneverTheGrowthIsNoticed` is expected to fail.
+Take a record of the time 500 in the old partition, a record of 100 that was sent after it in the new one, and an erasure at 200.
+In one run the topic grew before the 500 was sent. The 100 is then on time, and must count. In the other it grew afterwards, and a job that kept up had already erased the key, so the 100 must be dropped.
+Kafka does not record where in the old partition a growth came, so a job that was down finds the same records and timestamps after both.
+
+`ErasureInputsTest.theFirstRecordOfANewPartitionHasTheSameFateWheneverTheGrowthIsNoticed` is expected to fail.

@@ -1,15 +1,25 @@
 # KN12. Some results depend on timing
 
-**Open.** Timing can decide a window's kind of result, and the answers of `joinAsOf` on a table with a time field and `idleAfter`. An idle job's reads can show expired state for a minute.
+**Open.** If a table has a time field and `idleAfter`, timing decides which records of `joinAsOf` see a late change. Timing can also decide whether a late record is in a window's closing result or in a correction, if the aggregate has no `merging`, or if a `keyBy` and another operator with state come before the window.
 
-## How it showed
-Listed in an outside reading of d85756c7, and not reproduced since.
+Listed in an outside reading of d85756c7. All three of its parts have since been reproduced.
 
-## Cause
-A later stage's watermark depends on how its senders interleave, and an idle watermark on the time of day.
+## An idle job's reads showed expired state: fixed
+An idle job sent marks to a later stage once a minute, unless a timer waited. A map's sweep can be due long after an entry has expired, so reads showed the entry meanwhile.
+A stage with a time to live in event time now asks for every mark while it has any timer. `ExpiredReadsTest.norDoesOneInALaterStageOfAnIdleJob` fails without that.
 
-## What is left
-No fix has been tried.
+**Cost.** If its watermarks move while it is idle, such a job sends as many marks as a busy one. No message is added, and outputs get none.
 
-## Test
-None yet.
+## A window's kind of result: fixed for most jobs
+Behind a `keyBy` the window went by its own stage's watermark, which is lower while another partition is behind. It now holds a record that was late for it at the source
+until it has closed. See [the decision](../decisions/late-records-take-turns.md), which also says why two kinds of job are left out. Their last result is the same in every run.
+
+`LateTurnsTest` fails without the fix. `HeldCorrectionsTest` has graph changes and a growth, and `SkipsInOperatorsTest` a skip.
+`LateTurnsTest.soItIsForAnAggregateThatCannotMerge` is expected to fail.
+
+## A late change of a table that may go idle: not fixed
+The join dates such a change back for all the records that it still holds. A job that keeps up has joined some of those before the change was sent, so the only answer that is the same in every run is that none sees it.
+
+We tried that. It gave equal answers, but two of the three right prices in `TariffsTest.aBackfillFindsEveryVersionOfASnapshotInKeyOrder` became "none": a snapshot that is written after the job began is late as a whole.
+So the attempt was undone. Left to try: date a change back only if idleness has moved the watermark that it met, which checkpoints do not record.
+`LateTurnsTest.aLateChangeOfATableThatMayGoIdleCountsForTheSameRecordsWhicheverTopicIsAhead` is expected to fail.

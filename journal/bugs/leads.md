@@ -28,7 +28,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A controller's clock that jumps past a schedule's entry may replace a size that was set by hand. A `rescale` to the present size does not count as setting it.
 - `reset-input --to latest` still goes by the high watermark, as in [PC2](bug-PC2-latest-splits-a-transaction.md).
 - A rejected Kafka login may count as "the topic is gone" in `JournalWatch`, `OutputMark` and `LostTails`.
-- Late records of one instant from two partitions may be reordered behind `joinAsOf`, as in [TM1](bug-TM1-marks-reorder-an-instant.md). After a growth, a record there that is on time may overtake its key's late one.
 - [TP2](bug-TP2-timers-left-in-a-join.md) may return if the timers are dropped in one change and the join comes in the next.
 - `GraphDiff.staleRows` ignores a table's intermediate stage that is replaced.
 - An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.

@@ -3,9 +3,11 @@ package dev.tidewater.testkit;
 import static dev.tidewater.testkit.OperatedJob.timed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Either;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.UpdatingWindowedFlow;
@@ -76,6 +78,31 @@ class SkipsInOperatorsTest {
         job.skipWhatBlocks();
 
         assertThat(job.valuesIn("out")).containsExactly("set@1", "abort@10");
+    }
+
+    @Test
+    void aWindowGivesUpOnlyTheCorrectionThatItCannotMerge() {
+        OperatedJob job = new OperatedJob(pipeline -> pipeline.from(timed("in", 1_000))
+                .byKey()
+                .connect(pipeline.from(timed("slow", 0)).byKey())
+                .window(Windows.tumbling(Duration.ofMillis(100)))
+                .withUpdates()
+                .aggregate(
+                        "all",
+                        Aggregate.<Either<String, String>, String>of(
+                                        Codecs.STRING,
+                                        () -> "",
+                                        (soFar, next) -> soFar + next.fold(text -> text, _ -> ""))
+                                .merging((soFar, next) -> soFar + sound(next)))
+                .map(update -> update.value()));
+        job.send("in", 10, "a");
+        job.send("in", 500, "");
+        job.send("in", 20, "bad", "c");
+        job.send("slow", 500, "");
+        job.skipWhatBlocks();
+
+        assertThat(job.valuesIn("out")).containsExactly("a", "ac");
+        assertThat(job.valuesIn("dead")).containsExactly("bad");
     }
 
     @Test

@@ -117,14 +117,10 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
 
     @Override
     public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
-        long millis = context.timestampMillis();
-        Optional<SourceMark> mark = SourceMark.of(context);
-        mark.ifPresent(own -> order.marked().keepAheadOf(own, context));
-        Optional<SourceMark> awaited =
-                mark.filter(own -> own.isLate() && !context.timers().isLate(own.metMillis()));
-        if (awaited.isPresent()) {
-            order.marked().hold(either, awaited.get(), awaited.get().metMillis(), context);
-        } else if (latenessMillis == 0 || !context.timers().isLate(millis)) {
+        if (order.marked().holdUntilItsTurn(either, context)) {
+            return;
+        }
+        if (latenessMillis == 0 || !context.timers().isLate(context.timestampMillis())) {
             order.hold(either, context);
         } else {
             accept(key, either, context);

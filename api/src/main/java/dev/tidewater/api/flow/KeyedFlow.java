@@ -148,12 +148,14 @@ public final class KeyedFlow<K, V> {
                 ordersTombstones,
                 backdates,
                 both.inTimeOrder ? allowedLatenessMillis() : 0,
+                arrival(),
                 joiner,
                 results);
         Flow<K, R> joined = both.attach(claimed, operator, results, null);
         if (!both.inTimeOrder) {
             joined.stage().lookUp(operator.asLookup(startAfter(changes.route)));
         }
+        joined.stage().emits(both.inTimeOrder && arrival() == Arrival.MERGED ? Arrival.IN_TURN : arrival());
         joined.stage().joinsStreamFrom(senders());
         return joined;
     }
@@ -199,6 +201,14 @@ public final class KeyedFlow<K, V> {
         return route.allowedLatenessMillis();
     }
 
+    Arrival arrival() {
+        return route.arrival();
+    }
+
+    boolean isErased() {
+        return erasure != null;
+    }
+
     Codec<V> valueCodec() {
         return route.requireValueCodec();
     }
@@ -207,7 +217,12 @@ public final class KeyedFlow<K, V> {
             String text, @Nullable Codec<R> resultCodec, BiFunction<Name, Sink<K, R>, Operator<K, V>> make) {
         Name name = route.pipeline().claim(text);
         Branches<K, R> results = new Branches<>();
-        return attach(name, make.apply(name, results), results, resultCodec);
+        Operator<K, V> operator = make.apply(name, results);
+        boolean emitsInTurn =
+                isErased() || operator instanceof UpdatingWindows<K, V, ?> || arrival() == Arrival.IN_TURN;
+        Flow<K, R> flow = attach(name, operator, results, resultCodec);
+        flow.stage().emits(emitsInTurn ? Arrival.IN_TURN : Arrival.SEQUENCED);
+        return flow;
     }
 
     /** Has a new job load a table before it reads the sources of these records. */
@@ -251,6 +266,7 @@ public final class KeyedFlow<K, V> {
         if (operator instanceof Processing<K, V, ?> function && function.handlesTimers()) {
             stage.builder().erasingFunctionsTimers();
         }
+        senders().forEach(StagePlan::leadToErasure);
         stage.joinsStreamFrom(senders());
         return stage;
     }

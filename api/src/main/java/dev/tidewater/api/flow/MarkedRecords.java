@@ -7,7 +7,6 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SourceMark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,30 +19,8 @@ import java.util.Optional;
  * <p>They lie in the order's maps under a time that no record can have, so a job's declared states are the same at every feature level.
  */
 final class MarkedRecords<V> {
-    private static final long NO_INSTANT = Long.MAX_VALUE;
-
-    /** Its bytes are a record's key in the map, and in hex the tag of its timer. */
-    private record Ticket(long dueMillis, SourceMark mark, long number, long ownMillis) {
-        static Ticket read(byte[] bytes) {
-            ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES);
-            return new Ticket(in.getLong() ^ Long.MIN_VALUE, SourceMark.readFrom(in), in.getLong(), in.getLong());
-        }
-
-        static byte[] startOf(long dueMillis) {
-            return ByteBuffer.allocate(2 * Long.BYTES)
-                    .put(Codecs.LONG.encode(NO_INSTANT))
-                    .putLong(dueMillis ^ Long.MIN_VALUE)
-                    .array();
-        }
-
-        byte[] toBytes() {
-            ByteBuffer out = ByteBuffer.allocate(4 * Long.BYTES + SourceMark.BYTES);
-            return mark.writeTo(out.put(startOf(dueMillis)))
-                    .putLong(number)
-                    .putLong(ownMillis)
-                    .array();
-        }
-    }
+    /** Begins a note of the mark of a record that waits among the unmarked. */
+    private static final long NOTES = Ticket.NO_INSTANT - 1;
 
     private final MapSpec<Long, Long> counts;
     private final MapSpec<byte[], V> records;
@@ -55,18 +32,27 @@ final class MarkedRecords<V> {
         this.tagStart = name.tag("~");
     }
 
-    /** Holds the call's record until the watermark reaches a time, which is not before the record's. */
-    void hold(V value, SourceMark mark, long dueMillis, Context context) {
-        long number = context.state(counts).getOrDefault(NO_INSTANT, 0L);
-        context.state(counts).put(NO_INSTANT, number + 1);
-        store(new Ticket(dueMillis, mark, number, context.timestampMillis()), value, context);
+    /** Holds the call's record if it is late, and this stage has yet to reach the watermark that it met. Returns whether it has. */
+    boolean holdUntilItsTurn(V value, Context context) {
+        SourceMark mark = SourceMark.of(context).orElse(null);
+        if (mark == null) {
+            return false;
+        }
+        keepAheadOf(mark, context);
+        if (!mark.isLate() || context.timers().isLate(mark.metMillis())) {
+            return false;
+        }
+        long number = context.state(counts).getOrDefault(Ticket.NO_INSTANT, 0L);
+        context.state(counts).put(Ticket.NO_INSTANT, number + 1);
+        store(new Ticket(mark.metMillis(), mark, number, context.timestampMillis()), value, context);
+        return true;
     }
 
     /**
      * Keeps the call's record from overtaking those that its key has sent before. It would if a growth has moved the key to a partition
      * with a lower watermark, so they then count as having met that one.
      */
-    void keepAheadOf(SourceMark mark, Context context) {
+    private void keepAheadOf(SourceMark mark, Context context) {
         if (mark.generation() == 0) {
             return;
         }
@@ -81,8 +67,11 @@ final class MarkedRecords<V> {
             Ticket old = Ticket.read(entry.getKey());
             long dueMillis = Math.max(old.ownMillis(), limitMillis);
             context.state(records).remove(entry.getKey());
-            context.timers().cancel(timerOf(old));
-            store(new Ticket(dueMillis, old.mark(), old.number(), old.ownMillis()), entry.getValue(), context);
+            context.timers().cancel(old.toTimer(tagStart));
+            store(
+                    new Ticket(dueMillis, old.mark().havingMet(dueMillis), old.number(), old.ownMillis()),
+                    entry.getValue(),
+                    context);
         }
     }
 
@@ -92,30 +81,51 @@ final class MarkedRecords<V> {
 
     /** Gives a timer's record, if the call has that record's timestamp. Otherwise it sets the timer for that time, which fires next. */
     Optional<V> take(Timer timer, Context context) {
-        byte[] name = HexFormat.of().parseHex(timer.tag().substring(tagStart.length()));
-        Ticket ticket = Ticket.read(name);
-        if (timer.atMillis() != ticket.ownMillis()) {
-            context.timers().set(Timer.inEventTime(ticket.ownMillis()).tagged(timer.tag()));
+        Ticket ticket = Ticket.of(timer, tagStart);
+        if (!ticket.redeem(timer, context)) {
             return Optional.empty();
         }
+        byte[] name = ticket.toBytes();
         // It is missing only if an upgrade has abandoned the state.
         Optional<V> value = Optional.ofNullable(context.state(records).get(name));
         context.state(records).remove(name);
         if (!from(ticket.dueMillis(), context).hasNext()) {
-            context.state(counts).remove(NO_INSTANT);
+            context.state(counts).remove(Ticket.NO_INSTANT);
         }
-        SourceMark.set(context, Optional.of(ticket.mark()));
         return value;
+    }
+
+    /** Keeps the mark of a record that waits at its own instant. The map needs a value, which is never read. */
+    void note(Position position, SourceMark mark, V placeholder, Context context) {
+        byte[] start = startOfNote(position.millis(), position.number());
+        ByteBuffer name = ByteBuffer.allocate(start.length + SourceMark.BYTES).put(start);
+        context.state(records).put(mark.writeTo(name).array(), placeholder);
+    }
+
+    /** Gives the call the noted mark of its instant's record with this number, or none. */
+    void takeNote(long number, Context context) {
+        byte[] start = startOfNote(context.timestampMillis(), number);
+        Optional<byte[]> note = context.state(records)
+                .scan(start, startOfNote(context.timestampMillis(), number + 1))
+                .first()
+                .map(Map.Entry::getKey);
+        note.ifPresent(context.state(records)::remove);
+        SourceMark.set(
+                context,
+                note.map(name -> SourceMark.readFrom(ByteBuffer.wrap(name).position(start.length))));
     }
 
     private void store(Ticket ticket, V value, Context context) {
         context.state(records).put(ticket.toBytes(), value);
-        context.timers().set(timerOf(ticket));
+        context.timers().set(ticket.toTimer(tagStart));
     }
 
-    private Timer timerOf(Ticket ticket) {
-        return Timer.inEventTime(ticket.dueMillis())
-                .tagged(tagStart + HexFormat.of().formatHex(ticket.toBytes()));
+    private static byte[] startOfNote(long millis, long number) {
+        return ByteBuffer.allocate(3 * Long.BYTES)
+                .put(Codecs.LONG.encode(NOTES))
+                .putLong(millis)
+                .putLong(number)
+                .array();
     }
 
     private Iterator<Map.Entry<byte[], V>> from(long dueMillis, Context context) {

@@ -52,6 +52,13 @@ record Route<K, V>(
                 .orElse(0);
     }
 
+    Arrival arrival() {
+        boolean merges = feeds.size() > 1 || !feeds.get(0).keepsKey();
+        return feeds.stream()
+                .map(feed -> feed.stage().results())
+                .reduce(merges ? Arrival.MERGED : Arrival.IN_TURN, Arrival::orWorse);
+    }
+
     static IllegalArgumentException refusingLateRecords(String operator) {
         return new IllegalArgumentException(
                 "operator " + operator + " could not take the late records that its source lets"

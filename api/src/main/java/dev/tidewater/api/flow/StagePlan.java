@@ -47,6 +47,8 @@ final class StagePlan<K, V> {
     private boolean isTable;
     private boolean makesTable;
     private boolean leadsToTable;
+    private boolean leadsToErasure;
+    private Arrival results = Arrival.IN_TURN;
     private boolean hasChain;
     private boolean needsEveryRecord;
 
@@ -100,6 +102,24 @@ final class StagePlan<K, V> {
         if (makesTable) {
             builder.readingTable();
         }
+    }
+
+    void leadToErasure() {
+        leadsToErasure = true;
+        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(StagePlan::leadToErasure);
+    }
+
+    boolean leadsToErasure() {
+        return leadsToErasure;
+    }
+
+    /** Says how one of its operators passes on a key's late records. */
+    void emits(Arrival arrival) {
+        results = results.orWorse(arrival);
+    }
+
+    Arrival results() {
+        return results;
     }
 
     void needEveryRecord() {

@@ -41,6 +41,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     /** Null unless the join is as of event time, and its stream may be late. */
     private final @Nullable EarlierRows<T> earlier;
 
+    private final Arrival arrival;
     private final BiFunction<V, Optional<T>, R> joiner;
     private final Sink<K, R> next;
 
@@ -57,6 +58,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             boolean ordersTombstones,
             boolean backdates,
             long latenessMillis,
+            Arrival arrival,
             BiFunction<V, Optional<T>, R> joiner,
             Sink<K, R> next) {
         this.row = new ValueSpec<>(name.state("row"), rowCodec);
@@ -66,6 +68,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         this.backdates = backdates;
         this.heldChanges = new MapSpec<>(name.state("held-changes"), Position.CODEC, Codecs.BOOLEAN);
         this.earlier = latenessMillis == 0 ? null : new EarlierRows<>(name, rowCodec, latenessMillis);
+        this.arrival = arrival;
         this.joiner = joiner;
         this.next = next;
     }
@@ -86,6 +89,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             @Override
             public Either<V, Optional<T>> currentRow(KeyState state) {
                 return new Either.Right<>(state.state(row).orElse(Optional.empty()));
+            }
+
+            @Override
+            public boolean hasRow(KeyState state) {
+                return state.state(row).get() != null;
             }
 
             @Override
@@ -126,7 +134,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     public void accept(K key, Either<V, Optional<T>> either, Context context) {
         ValueState<Optional<T>> state = context.state(row);
         if (either instanceof Either.Left<V, Optional<T>> record) {
-            next.accept(key, joiner.apply(record.value(), state.orElse(Optional.empty())), context);
+            join(
+                    key,
+                    record.value(),
+                    SourceMark.of(context).filter(SourceMark::isLate).isPresent(),
+                    context);
         } else if (either instanceof Either.Right<V, Optional<T>> change) {
             if (ordersTombstones) {
                 context.state(heldChanges).removeRange(null, Position.firstOf(context.timestampMillis() + 1));
@@ -145,16 +157,8 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     @Override
     public void hold(
             K key, Either<V, Optional<T>> either, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
-        if (earlier != null
-                && either instanceof Either.Left<V, Optional<T>> record
-                && context.timers().isLate(context.timestampMillis())) {
-            Optional<T> present = context.state(row).orElse(Optional.empty());
-            next.accept(key, joiner.apply(record.value(), earlier.find(present, context)), context);
-            return;
-        }
-        Optional<SourceMark> mark = SourceMark.of(context).filter(SourceMark::isLate);
-        if (mark.isPresent() && either instanceof Either.Left<V, Optional<T>>) {
-            order.marked().hold(either, mark.get(), context.timestampMillis(), context);
+        if (earlier != null && either instanceof Either.Left<V, Optional<T>> record) {
+            holdIfEarly(key, record, order, context);
             return;
         }
         long millis = effectiveMillis(either, context);
@@ -179,6 +183,35 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             held.put(order.hold(new Either.Right<>(Optional.empty()), millis, context), true);
         }
         held.put(order.hold(either, millis, context), deletes);
+    }
+
+    /** For a record of a stream that may be late. */
+    private void holdIfEarly(
+            K key, Either.Left<V, Optional<T>> record, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
+        if (!notesMarks() && order.marked().holdUntilItsTurn(record, context)) {
+            return;
+        }
+        if (context.timers().isLate(context.timestampMillis())) {
+            join(key, record.value(), true, context);
+            return;
+        }
+        Position position = order.hold(record, context);
+        SourceMark.of(context)
+                .filter(mark -> notesMarks())
+                .ifPresent(mark -> order.marked().note(position, mark, new Either.Right<>(Optional.empty()), context));
+    }
+
+    @Override
+    public boolean notesMarks() {
+        return earlier != null && arrival == Arrival.SEQUENCED;
+    }
+
+    private void join(K key, V record, boolean isLate, Context context) {
+        Optional<T> present = context.state(row).orElse(Optional.empty());
+        next.accept(
+                key,
+                joiner.apply(record, isLate && earlier != null ? earlier.find(present, context) : present),
+                context);
     }
 
     /** Changes go first, in their topic's order unless they are sorted, so that the last of an instant is the one that its records see. */

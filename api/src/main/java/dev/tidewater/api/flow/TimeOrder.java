@@ -40,6 +40,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             order.hold(value, context);
         }
 
+        /** Whether {@link #hold} may have {@linkplain MarkedRecords#note noted} a record's mark. */
+        default boolean notesMarks() {
+            return false;
+        }
+
         /** Cancels and returns one of the timers that it has for an instant, if any is left. A marked record comes after them all. */
         default Optional<Timer> takeTimerOf(long millis, Context context) {
             return Optional.empty();
@@ -238,7 +243,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         }
         if (skip.isFound() || (isOwn && context.state(counts).getOrDefault(millis, 0L) == 1)) {
             Taker<V> dropFirst = (records, resumes) -> {
-                records.stream().findFirst().ifPresent(first -> giveUp(first.getValue(), context));
+                records.stream().findFirst().ifPresent(first -> giveUp(open(first, context), context));
                 return Math.min(1, records.size());
             };
             release(Timer.inEventTime(millis).tagged(tag), dropFirst, context);
@@ -307,7 +312,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             if (i > 0 && budget.hasMadeEnough()) {
                 return i;
             }
-            V value = records.get(i).getValue();
+            V value = open(records.get(i), context);
             if (!(operator instanceof Arranging<K, V> arranging)) {
                 operator.accept(key, value, context);
             } else if (!arranging.acceptSome(key, value, budget, context)) {
@@ -315,6 +320,14 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             }
         }
         return records.size();
+    }
+
+    /** A sort key ends with its record's number. */
+    private V open(Map.Entry<byte[], V> record, Context context) {
+        if (operator instanceof Arranging<K, V> arranging && arranging.notesMarks()) {
+            marked.takeNote(ByteBuffer.wrap(record.getKey()).getLong(record.getKey().length - Long.BYTES), context);
+        }
+        return record.getValue();
     }
 
     private <P> Portion<P, V> portionOf(Scan<Map.Entry<P, V>> scan, Context context) {

@@ -35,10 +35,14 @@ public final class UpdatingWindowedFlow<K, V> {
     }
 
     public <A> Flow<K, WindowUpdate<K, A>> aggregate(String name, Aggregate<? super V, A> aggregate) {
-        return flow.attach(
+        CorrectionRule rule = new CorrectionRule(
+                flow.isErased(), aggregate.merge().isPresent() && flow.arrival() != Arrival.SEQUENCED);
+        Flow<K, WindowUpdate<K, A>> updates = flow.attach(
                 name,
                 null,
                 (named, next) -> new UpdatingWindows<>(
-                        named, tiling, earlyMillis, flow.allowedLatenessMillis(), aggregate, next));
+                        named, tiling, earlyMillis, flow.allowedLatenessMillis(), rule, aggregate, next));
+        rule.placeIn(updates.stage());
+        return updates;
     }
 }

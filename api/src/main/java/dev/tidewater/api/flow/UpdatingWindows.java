@@ -13,7 +13,9 @@ import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,11 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     /** If the cell has noted such a timer, its tag ends with a slash and the number of results that the window had given. */
     private static final char REPORT = 'e';
 
+    /** If the window's first record was late for it, the tag ends with an at sign and the turn of the result. */
     private static final char CLOSE = 'c';
+
     private static final char DELETE = 'd';
+    private static final char HELD = 'h';
 
     /**
      * @param reported the last result's value, if the window has changed since
@@ -38,7 +43,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
      * @param revision the last result's, with its bits inverted if the timer of the next is known to be set. Exports name these
      *     components, and an import wants exactly those, so there can be no other
      */
-    private record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {
+    record Cell<A>(A value, @Nullable A reported, boolean isReported, boolean isClosed, long revision) {
         Cell<A> withoutResult(WindowUpdate.Kind skipped) {
             return new Cell<>(value, reported, isReported, skipped != WindowUpdate.Kind.EARLY, results());
         }
@@ -56,6 +61,10 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         }
     }
 
+    private interface Addition<A> {
+        A to(@Nullable A soFar);
+    }
+
     private interface Reporter<A> {
         void report(long window, Cell<A> cell, WindowUpdate.Kind kind);
     }
@@ -65,6 +74,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     private final Tiling tiling;
     private final long earlyMillis;
     private final long latenessMillis;
+    private final CorrectionRule rule;
+    private final HeldCorrections<A> held;
     private final Aggregate<? super V, A> aggregate;
     private final Sink<K, WindowUpdate<K, A>> next;
 
@@ -73,6 +84,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
             Tiling tiling,
             long earlyMillis,
             long latenessMillis,
+            CorrectionRule rule,
             Aggregate<? super V, A> aggregate,
             Sink<K, WindowUpdate<K, A>> next) {
         // With a longer lateness, a record could meet a window that has been deleted, and would correct it to less.
@@ -82,6 +94,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         this.tiling = tiling;
         this.earlyMillis = earlyMillis;
         this.latenessMillis = latenessMillis;
+        this.rule = rule;
+        this.held = new HeldCorrections<>(byNumber, tagStart + HELD);
         this.aggregate = aggregate;
         this.next = next;
     }
@@ -103,12 +117,30 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
 
     @Override
     public void accept(K key, V value, Context context) {
-        tiling.windowsOf(context.timestampMillis()).forEach(window -> add(key, window, value, context));
+        tiling.windowsOf(context.timestampMillis()).forEach(window -> addOrHold(key, window, value, context));
     }
 
     @Override
     public void onTimer(K key, Timer timer, Context context) {
-        fire(timer, (window, cell, kind) -> report(key, window, cell, kind, context), context);
+        if (held.owns(timer)) {
+            held.take(timer, context).ifPresent(part -> merge(key, part.window(), part.value(), context));
+            return;
+        }
+        int sign = timer.tag().indexOf('@');
+        Optional<Long> turn = sign < 0
+                ? Optional.empty()
+                : Optional.of(Long.parseLong(timer.tag().substring(sign + 1)));
+        fire(timer, (window, cell, kind) -> report(key, window, cell, kind, turn, context), context);
+    }
+
+    @Override
+    public void onSkipped(K key, SkippedTimer skip, Context context) {
+        if (held.owns(skip.original())) {
+            held.remove(skip.original(), context)
+                    .ifPresent(part -> SkippedTimer.giveUp(aggregate.codec().encode(part.value()), context));
+        } else {
+            Operator.super.onSkipped(key, skip, context);
+        }
     }
 
     @Override
@@ -128,7 +160,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
             return;
         }
         char purpose = timer.tag().charAt(tagStart.length());
-        String[] numbers = timer.tag().substring(tagStart.length() + 1).split("/", -1);
+        String[] numbers =
+                timer.tag().substring(tagStart.length() + 1).split("@", -1)[0].split("/", -1);
         long window = Long.parseLong(numbers[0]);
         Cell<A> cell = context.state(byNumber).get(window);
         if (cell == null || (numbers.length > 1 && Long.parseLong(numbers[1]) != cell.results())) {
@@ -148,18 +181,42 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         }
     }
 
-    private void add(K key, long window, V value, Context context) {
+    private void addOrHold(K key, long window, V value, Context context) {
+        SourceMark mark = SourceMark.of(context).orElse(null);
+        if (mark != null && rule.canHold()) {
+            held.takeOvertaken(window, mark, context).forEach(part -> merge(key, window, part, context));
+            OptionalLong awaited = rule.awaitedBy(mark, dueMillis(CLOSE, window), context);
+            if (awaited.isPresent()) {
+                held.hold(
+                        new HeldCorrections.Part<>(window, aggregate.add(null, value)),
+                        mark,
+                        awaited.getAsLong(),
+                        context);
+                return;
+            }
+        }
+        add(key, window, soFar -> aggregate.add(soFar, value), context);
+    }
+
+    private void merge(K key, long window, A part, Context context) {
+        BinaryOperator<A> merge = aggregate
+                .merge()
+                .orElseThrow(() -> new IllegalStateException("state " + byNumber.name()
+                        + " holds a late record as an aggregate; give the window's aggregate its merging(...) back"));
+        add(key, window, soFar -> soFar == null ? part : merge.apply(soFar, part), context);
+    }
+
+    private void add(K key, long window, Addition<A> addition, Context context) {
         MapState<Long, Cell<A>> cells = context.state(byNumber);
         Cell<A> before = cells.get(window);
         Cell<A> after;
         if (before == null) {
-            await(CLOSE, window, context);
-            after = new Cell<>(aggregate.add(null, value), null, false, false, 0);
+            awaitClose(window, context);
+            after = new Cell<>(addition.to(null), null, false, false, 0);
         } else {
             // The aggregate's function may change the value that it is given.
             A reported = before.isReported() ? copyOf(before.value()) : before.reported();
-            after = new Cell<>(
-                    aggregate.add(before.value(), value), reported, false, before.isClosed(), before.revision());
+            after = new Cell<>(addition.to(before.value()), reported, false, before.isClosed(), before.revision());
         }
         if (after.isClosed() || earlyMillis == AT_ONCE) {
             report(
@@ -167,6 +224,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
                     window,
                     after,
                     after.isClosed() ? WindowUpdate.Kind.CORRECTION : WindowUpdate.Kind.EARLY,
+                    after.isClosed() ? rule.turnOf(context) : Optional.empty(),
                     context);
             return;
         }
@@ -195,16 +253,16 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         }
     }
 
-    private void report(K key, long window, Cell<A> cell, WindowUpdate.Kind kind, Context context) {
+    private void report(
+            K key, long window, Cell<A> cell, WindowUpdate.Kind kind, Optional<Long> turn, Context context) {
         long revision = cell.results() + 1;
         Optional<A> previous = Optional.ofNullable(cell.isReported() ? copyOf(cell.value()) : cell.reported());
         // Later operators may change what they are given.
         A value = copyOf(cell.value());
         context.state(byNumber)
                 .put(window, new Cell<>(cell.value(), null, true, kind != WindowUpdate.Kind.EARLY, revision));
-        // A later erasure would put revisions in the order of their records' marks.
         Optional<SourceMark> mark = SourceMark.of(context);
-        SourceMark.set(context, Optional.empty());
+        SourceMark.set(context, turn.map(SourceMark::ofTurn));
         next.accept(
                 key,
                 new WindowUpdate<>(key, tiling.startOf(window), tiling.endOf(window), kind, revision, value, previous),
@@ -213,7 +271,21 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     }
 
     private void await(char purpose, long window, Context context) {
-        context.timers().set(Timer.inEventTime(dueMillis(purpose, window)).tagged(tagStart + purpose + window));
+        context.timers().set(timerOf(purpose, window));
+    }
+
+    private void awaitClose(long window, Context context) {
+        Timer timer = timerOf(CLOSE, window);
+        Optional<Long> turn = latenessMillis > 0 && context.timers().isLate(timer.atMillis())
+                ? rule.turnOf(context)
+                : Optional.empty();
+        context.timers()
+                .set(turn.map(millis -> timer.tagged(timer.tag() + "@" + millis))
+                        .orElse(timer));
+    }
+
+    private Timer timerOf(char purpose, long window) {
+        return Timer.inEventTime(dueMillis(purpose, window)).tagged(tagStart + purpose + window);
     }
 
     private long dueMillis(char purpose, long window) {

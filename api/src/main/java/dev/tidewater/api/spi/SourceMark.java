@@ -4,9 +4,10 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
- * Where an event stood in its input. It travels with what the event causes, so that an erasure can place a late record by the log, and not
+ * Where an event stood in its input. It travels with what the event causes, so that an erasure, a window or a join can place a late record by the log, and not
  * by how far behind the job is. An event has one if it is late, or is in a partition that its topic has gained. A job has no need of this class.
  *
  * @param generation how often its topic had grown when it was sent
@@ -20,6 +21,10 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     /** The end of the name of a state that every operator with an erasure declares. */
     public static final String ERASED_AT = "erased-at";
 
+    /** Such a state, or that of a window or a join as of event time which takes late records. */
+    private static final Pattern OF_OPERATORS =
+            Pattern.compile(".*\\.(" + ERASED_AT + "|(updates-.*|earlier-rows)-late-[1-9]\\d*)");
+
     /** A context that knows its call's mark, and gives it to what the call emits. */
     public interface Carrier {
         Optional<SourceMark> sourceMark();
@@ -30,7 +35,12 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     public static boolean isNeededBy(Job job) {
         return job.stages().stream()
                 .flatMap(stage -> stage.states().stream())
-                .anyMatch(state -> state.name().endsWith("." + ERASED_AT));
+                .anyMatch(state -> OF_OPERATORS.matcher(state.name()).matches());
+    }
+
+    /** For a late result of a window. Those of one turn keep the order of their arrival. */
+    public static SourceMark ofTurn(long millis) {
+        return new SourceMark(0, 0, millis, 0);
     }
 
     public static Optional<SourceMark> of(Context context) {
@@ -50,6 +60,10 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     /** Savepoints keep these bytes, which sort one key's events as they were sent. */
     public ByteBuffer writeTo(ByteBuffer out) {
         return out.putInt(generation).putLong(offset).putLong(metMillis).putInt(origin);
+    }
+
+    public SourceMark havingMet(long millis) {
+        return new SourceMark(generation, offset, millis, origin);
     }
 
     public boolean isLate() {

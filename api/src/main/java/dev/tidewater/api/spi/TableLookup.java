@@ -27,6 +27,8 @@ public interface TableLookup<K, V> {
     /** The change that would make the key's row what it is now. */
     V currentRow(KeyState state);
 
+    boolean hasRow(KeyState state);
+
     /** Joins an event with the row that a change would make, and leaves the stored row alone. */
     void join(K key, V event, V row, Context context);
 }

@@ -43,15 +43,7 @@ class ErasureInputsTest {
 
         @Test
         void aKeysRecordsInItsNewPartitionDoNotOvertakeALateOneInItsOld() {
-            startOneWorker();
-            String moved = keyIn(1, 0);
-            cluster.workers().forEach(worker -> worker.kill());
-            sendAll(keyIn(0, 0), 500);
-            sendAll(moved, 100);
-            grow();
-            sendAll(moved, 200, 150, 300);
-            cluster.workers().forEach(cluster::boot);
-            closeAll();
+            sendALateRecordAndMoveItsKeyInAnOutage(200, 150, 300);
 
             assertThat(problems()).isEmpty();
             assertThat(counts()).containsExactly(100L, 150L, 200L, 300L, 500L);
@@ -123,11 +115,27 @@ class ErasureInputsTest {
             assertThat(counts()).containsExactly(4L, 3L);
         }
 
+        @Test
+        void soDoLateOnesFromTwoPartitions() {
+            startOneWorker();
+            grow();
+            sendAll(keyIn(0, 0), 500);
+            sendAll(keyIn(1, 0), 500);
+            send(keyIn(1, 0), "00100");
+            pass(1);
+            send(keyIn(0, 0), "0100");
+            closeAll();
+
+            assertThat(counts()).containsExactly(5L, 4L, 3L, 3L);
+        }
+
         private static Job joiningAsOf() {
             Pipeline pipeline = new Pipeline();
             Table<String, String> customers = pipeline.table(customers());
             Flow<String, String> events = events(pipeline);
             events.keyBy(_ -> "all", Codecs.STRING, Codecs.STRING)
+                    .reduce("sequenced", (_, text) -> text)
+                    .byKey()
                     .joinAsOf("length", customers, (text, _) -> (long) text.length())
                     .to(COUNTS);
             events.byKey()
@@ -136,6 +144,34 @@ class ErasureInputsTest {
                     .to(COUNTS);
             return pipeline.job();
         }
+    }
+
+    @Nested
+    class BehindAJoinAsOf extends Erasing {
+        BehindAJoinAsOf() {
+            super(joiningFirst());
+        }
+
+        @Test
+        void aKeysRecordInItsNewPartitionDoesNotOvertakeALateOneInItsOld() {
+            sendALateRecordAndMoveItsKeyInAnOutage(200, 300);
+
+            assertThat(counts()).containsExactly(100L, 200L, 300L, 500L);
+        }
+
+        private static Job joiningFirst() {
+            Pipeline pipeline = new Pipeline();
+            Table<String, String> customers = pipeline.table(customers());
+            echo(events(pipeline).byKey().joinAsOf("joined", customers, (text, _) -> text), customers);
+            return pipeline.job();
+        }
+    }
+
+    private static void echo(Flow<String, String> events, Table<String, String> customers) {
+        events.byKey(Codecs.STRING)
+                .erasedBy(customers)
+                .<Long>process("echo", (_, millis, _, out) -> out.accept(Long.parseLong(millis)))
+                .to(StagedCounts.COUNTS);
     }
 
     private static Flow<String, String> events(Pipeline pipeline) {
@@ -162,12 +198,20 @@ class ErasureInputsTest {
 
         private static Job erasingBy(Stage.Builder<String, String> customers) {
             Pipeline pipeline = new Pipeline();
-            events(pipeline)
-                    .byKey()
-                    .erasedBy(pipeline.table(customers))
-                    .<Long>process("echo", (_, millis, _, out) -> out.accept(Long.parseLong(millis)))
-                    .to(COUNTS);
+            echo(events(pipeline), pipeline.table(customers));
             return pipeline.job();
+        }
+
+        void sendALateRecordAndMoveItsKeyInAnOutage(long... laterTimes) {
+            startOneWorker();
+            String moved = keyIn(1, 0);
+            cluster.workers().forEach(worker -> worker.kill());
+            sendAll(keyIn(0, 0), 500);
+            sendAll(moved, 100);
+            grow();
+            sendAll(moved, laterTimes);
+            cluster.workers().forEach(cluster::boot);
+            closeAll();
         }
 
         void startOnACompactedTable() {

@@ -137,15 +137,37 @@ class JoinOrderTest extends StagedJoin {
     }
 
     @Test
-    void anEventThatWasHeldUpForLongerThanRowsAreKeptSeesTheRowOfItsStamp() {
+    void anEventThatWasHeldUpForLongerThanRowsAreKeptGetsALaterRowOnlyWithConsent() {
         order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
         holdUpAnEventAcross(2, 185_000);
+        restart(cluster.workers());
+        pass(20);
+
+        assertThat(problems().toString()).contains("no longer has the row");
+        answerAsAdvised(JoinOrder.ARRIVAL);
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void itNeedsNoConsentIfTheChangeHasOnlyRepeatedTheRow() {
+        holdUpAnEventAcross(1, 185_000);
+
+        assertHealthyWith(1L);
+    }
+
+    @Test
+    void aChangeThatWasHeldUpCountsForTheEventsThatAreStampedAfterIt() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
+        produce(INPUT, 0, 0);
+        pass(5);
+        produce(ROWS, 2, 6_000);
+        pass(5);
 
         assertThat(laterResults()).hasSize(1);
         KnownBug.expectFailure(
                 "KN1a",
-                "but was: 2L",
-                () -> assertThat(laterResults().getFirst()).isEqualTo(1));
+                "but was: 1L",
+                () -> assertThat(laterResults().getFirst()).isEqualTo(2));
     }
 
     @Test

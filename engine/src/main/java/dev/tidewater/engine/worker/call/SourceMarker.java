@@ -13,7 +13,7 @@ import dev.tidewater.engine.time.Watermark;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the {@link SourceMark} of a stage's record. Only a job with an erasure and allowed lateness has any. */
+/** Finds the {@link SourceMark} of a stage's record. Only a job whose operators in event time take late records has any. */
 final class SourceMarker {
     private final Stage<?, ?> stage;
 

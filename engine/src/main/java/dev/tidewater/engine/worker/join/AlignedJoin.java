@@ -9,10 +9,13 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinState.Summary;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,6 +58,9 @@ public final class AlignedJoin<K, V> {
         if (isChange) {
             keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
+            if (!lookup.hasRow(context) && context.state(JoinState.FORGOTTEN).get() != null) {
+                context.state(JoinState.FORGOTTEN).clear();
+            }
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
         } else {
@@ -84,6 +90,11 @@ public final class AlignedJoin<K, V> {
 
     private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
             throws Exception {
+        if (input != null
+                && input.rule().mayHaveOutlivedItsRow(source)
+                && source.stampMillis() < context.state(JoinState.FORGOTTEN).orElse(-1L)) {
+            throw JoinOrderException.rowIsGone(stage.name(), source.stampMillis());
+        }
         Optional<byte[]> earlier = input != null && source.hasStamp() && summary.keepsRows()
                 ? new RowChoice(input.rule(), RowHistory.of(context), summary, source, streamMillis)
                         .choose(stage.name(), this::presentRow)
@@ -172,7 +183,11 @@ public final class AlignedJoin<K, V> {
         Summary summary = summary();
         long sentAfterMillis = input == null ? Long.MAX_VALUE : nextEventAfterMillis(input, summary);
         Predicate<EarlierRow> isNeeded = row -> input != null && input.rule().keptUntilMillis(row) >= sentAfterMillis;
-        Optional<EarlierRow> left = RowHistory.of(context).sweep(isNeeded);
+        List<Map.Entry<Long, EarlierRow>> deleted = new ArrayList<>();
+        Optional<EarlierRow> left = RowHistory.of(context).sweep(isNeeded, deleted::add);
+        if (input != null && !deleted.isEmpty() && !input.rule().goesBy(JoinOrder.ARRIVAL)) {
+            noteForgotten(deleted, left);
+        }
         if (input == null || left.isEmpty()) {
             store(summary.withoutRows());
         } else if (isNeeded.test(left.get())) {
@@ -180,6 +195,17 @@ public final class AlignedJoin<K, V> {
         } else {
             context.timers().set(timer.toTimer());
         }
+    }
+
+    /** A change that only repeats its row makes no difference to any event. */
+    private void noteForgotten(List<Map.Entry<Long, EarlierRow>> deleted, Optional<EarlierRow> left) {
+        byte[] oldestKept = left.map(EarlierRow::value).orElseGet(this::presentRow);
+        deleted.reversed().stream()
+                .filter(change -> change.getValue().stamper() != Stamper.OTHER)
+                .filter(change -> !Arrays.equals(change.getValue().value(), oldestKept))
+                .findFirst()
+                .filter(_ -> Objects.requireNonNull(stage.tableLookup()).hasRow(context))
+                .ifPresent(change -> context.state(JoinState.FORGOTTEN).set(change.getKey()));
     }
 
     /** Records which changes the stream has passed. The next sweep is for the first of the others, or else for the oldest row. */

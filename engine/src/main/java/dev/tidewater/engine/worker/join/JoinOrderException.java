@@ -5,14 +5,29 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.time.SourceTime;
 import java.time.Instant;
 
 /** Ends the call of an event whose row only an operator can choose. It blocks the range, and never makes a dead letter. */
 public final class JoinOrderException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    JoinOrderException(String stage, long stampMillis) {
-        super(
+    private JoinOrderException(String message) {
+        super(message);
+    }
+
+    static JoinOrderException rowIsGone(String stage, long stampMillis) {
+        return new JoinOrderException(
+                ("blocked at an event that is stamped %s, and reached Kafka over %d minutes after a later change of its row. The join"
+                                + " no longer has the row of that time. To give such events the row that they found when they arrived: %s")
+                        .formatted(
+                                Instant.ofEpochMilli(stampMillis),
+                                SourceTime.LONGEST_DELIVERY.toMinutes(),
+                                new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL).command()));
+    }
+
+    static JoinOrderException disputed(String stage, long stampMillis) {
+        return new JoinOrderException(
                 ("blocked at an event that is stamped %s, since the join would give it one row by Kafka's timestamps, and another by the order of"
                                 + " arrival. If senders' timestamps are right, and records were only delivered late: %s. If timestamps are not the times of"
                                 + " sending, or a sender's clock is wrong: %s")

@@ -48,6 +48,15 @@ final class JoinRule {
         return keptUntilMillis(row.replacedMillis(), row.stamper());
     }
 
+    /** It spares most events a look at {@link JoinState#FORGOTTEN}. */
+    boolean mayHaveOutlivedItsRow(SourceTime event) {
+        return event.stamper() == Stamper.SENDER
+                && event.hasStamp()
+                && !goesBy(JoinOrder.ARRIVAL)
+                && !mayBeBackfill(event)
+                && event.stampMillis() < timeOfDayAt(event.readMillis()) - SourceTime.LONGEST_DELIVERY.toMillis() / 3;
+    }
+
     /** Whether an event may be from before the table's load, and so older than every version of its row that is left. */
     boolean mayBeBackfill(SourceTime event) {
         return event.stampMillis() < loadStartMillis.getAsLong();

@@ -32,9 +32,13 @@ public final class JoinState {
     static final MapSpec<Long, EarlierRow> ROWS =
             new MapSpec<>(NAME_START + ".rows", Codecs.LONG, codec(EarlierRow::toBytes, EarlierRow::read));
 
+    /** The timestamp of the last change whose old row has been deleted. It goes when the row goes, so nothing stays of a deleted key. */
+    static final ValueSpec<Long> FORGOTTEN = new ValueSpec<>(NAME_START + ".forgotten", Codecs.LONG);
+
     /** All of them, as exports have them. */
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
+            new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES));
 

@@ -53,7 +53,7 @@ final class RowChoice {
                             change -> cameEarlier(change) ? seesByStamps(change) : seesUndisputed(change))
                     .orElseGet(presentRow);
             if (!Arrays.equals(row, byStamps) && !Arrays.equals(row, withoutDisputes)) {
-                throw new JoinOrderException(stage, event.stampMillis());
+                throw JoinOrderException.disputed(stage, event.stampMillis());
             }
         }
         return byArrival;

@@ -8,6 +8,7 @@ import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -89,7 +90,7 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
     }
 
     /** Deletes one call's worth of the versions that are needed no longer, and returns the oldest that is left. */
-    Optional<EarlierRow> sweep(Predicate<EarlierRow> isNeeded) {
+    Optional<EarlierRow> sweep(Predicate<EarlierRow> isNeeded, Consumer<Map.Entry<Long, EarlierRow>> onDeleted) {
         long bytes = 0;
         for (Map.Entry<Long, EarlierRow> entry : rows.scan()) {
             if (isNeeded.test(entry.getValue()) || bytes > MAX_SWEPT_BYTES) {
@@ -99,6 +100,7 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
                 return Optional.of(entry.getValue());
             }
             bytes += BYTES_PER_ENTRY + entry.getValue().value().length;
+            onDeleted.accept(entry);
         }
         rows.clear();
         return Optional.empty();

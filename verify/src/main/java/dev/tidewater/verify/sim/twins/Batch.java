@@ -80,10 +80,9 @@ public final class Batch {
             case REDUCE -> reduce(items);
             case REDUCE_IN_TIME_ORDER -> reduce(inTurn(items.stream()));
             case ERASED_REDUCE -> reduce(withErasures(key, items));
-            case TUMBLING_WINDOW, UPDATING_WINDOW -> windows(key, inTurn(items.stream()), Step.WINDOW);
-            case SLIDING_WINDOW -> windows(key, inTurn(items.stream()), Step.SLIDE);
+            case TUMBLING_WINDOW, SLIDING_WINDOW, UPDATING_WINDOW -> windows(step, key, inTurn(items.stream()));
             case SESSION -> sessions(key, inTurn(items.stream()));
-            case ERASED_WINDOW -> windows(key, withErasures(key, items), Step.WINDOW);
+            case ERASED_WINDOW -> windows(step, key, withErasures(key, items));
         };
     }
 
@@ -140,7 +139,9 @@ public final class Batch {
         return results;
     }
 
-    private static List<Item> windows(String key, List<Item> items, Duration slide) {
+    private static List<Item> windows(Step step, String key, List<Item> items) {
+        Duration slide = step == Step.SLIDING_WINDOW ? Step.SLIDE : Step.WINDOW;
+        Map<Long, Integer> revisions = new HashMap<>();
         long size = Step.WINDOW.toMillis();
         Map<Long, Long> sums = new HashMap<>();
         NavigableSet<Long> unreported = new TreeSet<>();
@@ -148,13 +149,16 @@ public final class Batch {
         LongConsumer reportUpTo = watermark -> {
             while (!unreported.isEmpty() && unreported.first() + size - 1 <= watermark) {
                 long start = unreported.removeFirst();
-                results.add(Item.onTime(key, Step.total(start, sums.getOrDefault(start, 0L)), start + size - 1));
+                String revision = step.givesUpdates() ? "/" + revisions.merge(start, 1, Integer::sum) : "";
+                results.add(
+                        Item.onTime(key, Step.total(start, sums.getOrDefault(start, 0L)) + revision, start + size - 1));
             }
         };
         for (Item item : items) {
             reportUpTo.accept(item.isLate() ? item.metMillis() : item.millis() - 1);
             if (item.text().equals(ERASURE)) {
                 sums.clear();
+                revisions.clear();
                 unreported.clear();
                 continue;
             }

@@ -42,11 +42,11 @@ public final class Disturber {
     /** Starts the job too. Returns what has happened to it. */
     public List<Disturbance> run() {
         // To a plain join, what is older than the job is a backfill, which sees later rows.
-        if (!twin.recipe().steps().contains(Step.JOIN) && dice.chance(0.3)) {
+        if (!twin.recipe().steps().contains(Step.JOIN) && dice.chance(0.45)) {
             inflict(Disturbance.LATE_CREATION);
         }
         twin.create();
-        if (dice.chance(0.3)) {
+        if (dice.chance(0.45)) {
             inflict(Disturbance.LATE_WORKERS);
         }
         twin.startWorkers();

@@ -141,7 +141,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         return flow.window(Windows.tumbling(Step.WINDOW))
                 .withUpdates()
                 .aggregate(name, Aggregate.sum(Step::amountOf))
-                .map(update -> Step.total(update.startMillis(), update.value()));
+                .map(update -> Step.total(update.startMillis(), update.value()) + "/" + update.revision());
     }
 
     private Table<String, String> versions(String operator, String topic, Pipeline pipeline) {

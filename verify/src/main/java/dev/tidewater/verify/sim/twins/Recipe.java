@@ -46,8 +46,7 @@ public record Recipe(Lateness lateness, boolean acceptsCompaction, List<Step> st
         for (Step step : steps) {
             isOrdered = switch (step) {
                 case REKEY, INTERVAL_JOIN -> false;
-                case JOIN, REDUCE -> isOrdered;
-                case JOIN_AS_OF -> isOrdered && !allowsLateness();
+                case JOIN, JOIN_AS_OF, REDUCE -> isOrdered;
                 default -> true;
             };
         }

@@ -1,0 +1,54 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.spi.SourceMark;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Says when a window with updates takes a record that was late for it, and which turn its result has at later operators. */
+final class CorrectionRule {
+    private final boolean isBehindErasure;
+    private final boolean canHold;
+    /** What its results lead to is known only once the job is whole. */
+    private @Nullable StagePlan<?, ?> stage;
+
+    /** @param isBehindErasure which gives it each record in its turn already */
+    CorrectionRule(boolean isBehindErasure, boolean canHold) {
+        this.isBehindErasure = isBehindErasure;
+        this.canHold = canHold && !isBehindErasure;
+    }
+
+    void placeIn(StagePlan<?, ?> home) {
+        stage = home;
+    }
+
+    boolean canHold() {
+        return canHold;
+    }
+
+    /**
+     * The watermark that a record must wait for, if any. The window's close is enough to make it a correction. Only a later erasure needs it
+     * to wait for the one that it met.
+     */
+    OptionalLong awaitedBy(SourceMark mark, long closeMillis, Context context) {
+        long dueMillis = goesByMarks() ? mark.metMillis() : closeMillis;
+        return closeMillis <= mark.metMillis() && !context.timers().isLate(dueMillis)
+                ? OptionalLong.of(dueMillis)
+                : OptionalLong.empty();
+    }
+
+    /** The turn of a late result of the call's record. A key's turns never go back, so its revisions keep their order. */
+    Optional<Long> turnOf(Context context) {
+        return SourceMark.of(context)
+                .filter(SourceMark::isLate)
+                .map(mark -> goesByMarks() && context.timers().isLate(mark.metMillis())
+                        ? mark.metMillis()
+                        : context.timers().watermarkMillis());
+    }
+
+    private boolean goesByMarks() {
+        return isBehindErasure || (canHold && Objects.requireNonNull(stage).leadsToErasure());
+    }
+}

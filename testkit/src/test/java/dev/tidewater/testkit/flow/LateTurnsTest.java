@@ -1,0 +1,161 @@
+package dev.tidewater.testkit.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.WindowUpdate;
+import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.testkit.Disruption;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a late record of {@code left} causes must not depend on how far another partition or topic has been read. */
+class LateTurnsTest {
+    private static final Windows HUNDREDS = Windows.tumbling(Duration.ofMillis(100));
+
+    @ParameterizedTest
+    @EnumSource
+    void aLateRecordIsACorrectionThoughAnotherPartitionKeepsItsWindowOpen(Disruption disruption) {
+        Rig rig = new Rig(
+                disruption,
+                2,
+                pipeline -> joinedUp(Rig.byLetter(left(pipeline)), HUNDREDS).to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 300);
+        rig.send("left", "k", "a2", 30)
+                .send("left", "k", "a3", 20)
+                .send("left", "k", "a4", 150)
+                .send("left", "k", "a5", 140);
+
+        assertThat(rig.watermark(200).results())
+                .containsExactly(
+                        "a CLOSED a1", "a CORRECTION a1a2", "a CORRECTION a1a2a3", "a CLOSED a4", "a CORRECTION a4a5");
+        assertThat(rig.send("left", "k", "a6", 130).results()).containsExactly("a CORRECTION a4a5a6");
+    }
+
+    @Test
+    void itKeepsItsPlaceInThoseOfItsWindowsThatItWasNotLateFor() {
+        Windows sliding = Windows.sliding(Duration.ofMillis(200), Duration.ofMillis(100));
+        Rig rig = new Rig(
+                Disruption.NONE,
+                2,
+                pipeline -> joinedUp(Rig.byLetter(left(pipeline)), sliding).to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 110).send("left", "k", "~", 250);
+        rig.send("left", "k", "a2", 120).send("left", "k", "a3", 260);
+
+        assertThat(rig.watermark(300).results()).containsExactly("a CLOSED a1", "a CORRECTION a1a2", "a CLOSED a1a2a3");
+    }
+
+    @Test
+    void soItIsForAnAggregateThatCannotMerge() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                2,
+                pipeline -> Rig.byLetter(left(pipeline))
+                        .window(HUNDREDS)
+                        .withUpdates()
+                        .aggregate("window", Aggregate.<String, String>of(Codecs.STRING, () -> "", String::concat))
+                        .map(WindowUpdate::value)
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 300).send("left", "k", "a2", 30);
+        List<String> results = rig.watermark(200).results();
+
+        assertThat(results).endsWith("a a1a2");
+        KnownBug.expectFailure("KN12", "a a1", () -> assertThat(results).containsExactly("a a1", "a a1a2"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SOURCE,false", "SOURCE,true", "KEY_BY,false", "KEY_BY,true", "ERASED,false", "ERASED,true"})
+    void anErasureDropsTheLateResultsOfAWindowWhicheverTopicIsAhead(String place, boolean isTableBehind) {
+        Rig rig = new Rig(Disruption.NONE, 2, pipeline -> {
+            KeyedFlow<String, String> keyed = switch (place) {
+                case "SOURCE" -> left(pipeline).byKey();
+                case "KEY_BY" -> Rig.byLetter(left(pipeline));
+                default -> left(pipeline).byKey().erasedBy(pipeline.table(Rig.topic("other")));
+            };
+            joinedUp(keyed, HUNDREDS)
+                    .byKey(Codecs.STRING)
+                    .erasedBy(pipeline.table(Rig.topic("right")))
+                    .reduce("echo", (_, result) -> result)
+                    .to(Rig.OUT);
+        });
+        rig.watermark(0).send("left", "a", "a1", 10).send("right", "a", null, 250);
+        rig.send("left", "a", "a9", 230).send("left", "a", "a2", 20);
+        if (!isTableBehind) {
+            rig.watermark(270);
+        }
+        rig.send("left", "a", "a8", 295).send("left", "a", "a3", 30).send("left", "a", "a4", 130);
+
+        assertThat(rig.watermark(400).results()).containsExactly("a CLOSED a1", "a CORRECTION a1a2", "a CLOSED a9a8");
+    }
+
+    @Test
+    void aJoinAsOfPassesALateRecordOnInTheSamePlaceWhicheverTopicIsAhead() {
+        List<String> calm = joinedAndReduced(300);
+        List<String> behind = joinedAndReduced(0);
+
+        assertThat(behind).isEqualTo(calm).containsExactly("k a", "k ab");
+    }
+
+    @Test
+    void aLateChangeOfATableThatMayGoIdleCountsForTheSameRecordsWhicheverTopicIsAhead() {
+        List<String> calm = joinedAcrossALateChange(300);
+        List<String> behind = joinedAcrossALateChange(50);
+
+        KnownBug.expectFailure("KN12", "k 10", () -> assertThat(behind).isEqualTo(calm));
+    }
+
+    private static List<String> joinedAndReduced(long tableMillis) {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> left(pipeline)
+                        .byKey()
+                        .joinAsOf("join", pipeline.table(Rig.topic("right")), (value, _) -> value)
+                        .byKey(Codecs.STRING)
+                        .reduce("all", String::concat)
+                        .to(Rig.OUT));
+        rig.watermark(0).send("right", "~", "~", tableMillis);
+        rig.send("left", "k", "a", 50).send("left", "~", "~", 300).send("left", "k", "b", 40);
+        return rig.watermark(400).results();
+    }
+
+    private static List<String> joinedAcrossALateChange(long streamMillis) {
+        EventTime<String> byField = EventTime.<String>of(
+                        row -> row.equals("~") ? 900 : Long.parseLong(row), Duration.ZERO)
+                .idleAfter(Duration.ofDays(1))
+                .lateTo("late");
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(Rig.topic("left"))
+                        .byKey()
+                        .joinAsOf(
+                                "join",
+                                pipeline.table(Job.reading("right", Codecs.STRING, Codecs.STRING)
+                                        .eventTime(byField)),
+                                (_, row) -> row.orElse("none"))
+                        .to(Rig.OUT));
+        rig.send("left", "k", "use", 50).send("right", "other", "200", 200).send("left", "~", "~", streamMillis);
+        return rig.send("right", "k", "10", 210).watermark(400).results();
+    }
+
+    private static Flow<String, String> left(Pipeline pipeline) {
+        return pipeline.from(Rig.topic("left", 1_000));
+    }
+
+    private static Flow<String, String> joinedUp(KeyedFlow<String, String> flow, Windows windows) {
+        return flow.window(windows)
+                .withUpdates()
+                .reduce("window", String::concat)
+                .map(update -> update.kind() + " " + update.value());
+    }
+}
