@@ -30,6 +30,7 @@ import dev.tidewater.engine.controller.remedies.Remedies;
 import dev.tidewater.engine.controller.remedies.RepeatedResults;
 import dev.tidewater.engine.controller.remedies.SchemaRejecter;
 import dev.tidewater.engine.controller.remedies.StoreAcceptor;
+import dev.tidewater.engine.controller.savepoints.KeySchemas;
 import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.savepoints.SavepointScheduler;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
@@ -308,6 +309,7 @@ final class Leader implements RpcEndpoint.Handler {
                 if (state.findTenure(checkpoint.epoch())
                         .filter(tenure -> !tenure.standsAlone())
                         .isPresent()) {
+                    Fallbacks.handOn(context, checkpoint);
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
                 }
             }
@@ -315,6 +317,7 @@ final class Leader implements RpcEndpoint.Handler {
             lostTails.onReport(report);
             report.pendingOutputs().forEach(pending -> OutputInheritance.log(context, pending));
             report.scatteredOutputs().forEach(topic -> ScatteredOutputs.log(context, topic));
+            report.keySchemas().forEach(key -> KeySchemas.log(context, key));
             report.released().forEach(this::close);
             audit.onCheck(report.store());
             repeats.onReport(report);
@@ -419,6 +422,7 @@ final class Leader implements RpcEndpoint.Handler {
     private boolean close(Checkpoint closing) {
         boolean open = state.isOpen(closing.epoch());
         if (open) {
+            Fallbacks.handOn(context, closing);
             decisions.decide(new ControlEvent.Closed(closing));
         }
         return open;

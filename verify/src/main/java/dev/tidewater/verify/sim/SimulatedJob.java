@@ -7,6 +7,8 @@ import java.util.function.LongFunction;
 enum SimulatedJob {
     /** One stage, with every kind of state, and reads. */
     LEDGER(LedgerSimulation::new),
+    /** The ledger's input then gains a partition, which the job follows by itself or on the operator's word. */
+    GROWN_LEDGER(LedgerSimulation::ofGrowth),
     /** The ledger's outputs are purged, compacted and cut back while nodes are away, and an operator resumes them. */
     OUTPUTS(LedgerSimulation::ofOutputs),
     /** Some of the ledger's output partitions stall through moves and failovers, and all other results must come out meanwhile. */
@@ -21,8 +23,8 @@ enum SimulatedJob {
     WHOLE_RECORDS(MirrorSimulation::new),
     /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */
     WORKING_SETS(LedgerSimulation::ofWorkingSets),
-    /** The ledger is rescaled often, and old owners work on for seconds until their turn to hand over. */
-    TURNS(LedgerSimulation::ofTurns),
+    /** The ledger is rescaled often, and its state is copied at a slow fixed rate. */
+    SLOW_COPIES(LedgerSimulation::ofSlowCopies),
 
     /** Windows are chained in one stage, and their records are combined on the way to others. */
     ROLLUPS(RollupSimulation::new),

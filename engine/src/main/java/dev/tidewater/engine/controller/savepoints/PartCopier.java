@@ -193,7 +193,8 @@ final class PartCopier {
                         .distinct()
                         .toList(),
                 state.requiredLevel(),
-                state.provenance().codecs());
+                state.provenance().codecs(),
+                saving.sequence());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));
@@ -251,7 +252,7 @@ final class PartCopier {
     private List<Savepoint.OutputSize> outputSizes() {
         return outputs().stream()
                 .flatMap(topic -> state.layout().findOutput(topic).stream())
-                .map(output -> new Savepoint.OutputSize(output.name(), output.partitions()))
+                .map(output -> new Savepoint.OutputSize(output.name(), output.partitions(), output.keySchemaIds()))
                 .toList();
     }
 

@@ -18,7 +18,6 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
-import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
@@ -30,6 +29,7 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
+import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.Emitted;
@@ -95,6 +95,7 @@ public final class RangeProcessor {
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
+    private final BroadcastRecorder recorder;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -120,7 +121,8 @@ public final class RangeProcessor {
             InputQueue home,
             RangeInput input,
             RangeState state,
-            @Nullable InputProgress progress) {
+            @Nullable InputProgress progress,
+            @Nullable RangeLookups lookups) {
         this.workshop = workshop;
         this.sealed = start;
         this.loop = workshop.facilities().ports().loop();
@@ -146,11 +148,13 @@ public final class RangeProcessor {
         this.placement = workshop.inputs().placementOf(call.stage(), partition);
         this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
         this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
-        this.window = new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts);
+        this.window =
+                new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts, lookups);
+        this.recorder = new BroadcastRecorder(lookups);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.parts = new PartitionParts(workshop);
-        this.outputSchemas = new OutputSchemas(call.stage());
+        this.outputSchemas = new OutputSchemas(call.stage(), workshop.inputs()::layout);
         this.blockage = new Blockage(workshop.facilities(), start);
         workshop.skips().onInherited(start.skippedTimers());
     }
@@ -163,13 +167,17 @@ public final class RangeProcessor {
         return undeclared;
     }
 
-    /** Null unless its stage has a join or leads to one. */
+    /** Null unless its stage has a join or leads to one, or reads an input that leads to a broadcast lookup. */
     public @Nullable InputProgress progress() {
         return progress;
     }
 
     public Holding holding() {
         return timers == null ? Holding.NONE : timers.holding();
+    }
+
+    OutputSchemas outputSchemas() {
+        return outputSchemas;
     }
 
     /** Returns whether it could go on at once. */
@@ -223,6 +231,9 @@ public final class RangeProcessor {
 
     void tick() {
         state.tick();
+        if (recorder.tick(sealed, loop.nanos())) {
+            workshop.committer().commitSoon();
+        }
         Checkpoint reached =
                 sealed.advancedTo(position(), sealed.source().watermark()).advancedBy(advances());
         load.tick(
@@ -247,6 +258,7 @@ public final class RangeProcessor {
         stopHomeWatermark = home.watermark();
         stopAdvances = input.advances();
         stopped = true;
+        recorder.stop();
         window.close();
     }
 
@@ -279,6 +291,7 @@ public final class RangeProcessor {
                 && added.isEmpty()
                 && changes.isEmpty()
                 && !firstSight
+                && !recorder.isDue()
                 && future.isEmpty()) {
             sealed = input.withAppendTimes(sealed);
             return Optional.empty();
@@ -293,7 +306,16 @@ public final class RangeProcessor {
         }
         byte[] groups = changes.drain();
         JournalRecord.Section section = new JournalRecord.Section(
-                sealed.epoch(), offset, watermark, groups, readEnds, skipped, future, notes, added);
+                sealed.epoch(),
+                offset,
+                watermark,
+                groups,
+                readEnds,
+                skipped,
+                future,
+                notes,
+                added,
+                recorder.seal(loop.nanos()));
         sealed = input.withAppendTimes(section.applyTo(sealed));
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
@@ -408,7 +430,7 @@ public final class RangeProcessor {
                 blockage.problem()
                         .or(outputSchemas::problem)
                         .or(input::problem)
-                        .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
+                        .or(() -> state.problem(sealed.range()))
                         .or(() -> looping.map(LoopingCall::problem))
                         .or(this::joinProblem),
                 blockage.site().or(input::questioned).or(() -> looping.map(LoopingCall::site)),
@@ -491,6 +513,11 @@ public final class RangeProcessor {
         if (blockage.isResting()) {
             return false;
         }
+        if (timers != null
+                && workshop.committer().hasRoom()
+                && timers.dropLeftovers(input.lazyWatermark().atMost(), EVENTS_PER_TURN)) {
+            return true;
+        }
         long wallMillis = nowMillis();
         for (int events = 0; window.awaited() == null; events++) {
             long nowMillis = timers == null ? 0 : window.nowMillis(join == null ? wallMillis : nowMillis());
@@ -553,6 +580,7 @@ public final class RangeProcessor {
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
+                window.headCall().lookups().onEventAccepted(window.headCall().timestampMillis());
                 yield accept(key, null);
             }
             case Outcome.Waits _ -> false;
@@ -647,10 +675,17 @@ public final class RangeProcessor {
         }
         Timer timer = due.get().timer();
         CachedKey key = cache.key(due.get().key());
-        if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()))) {
+        boolean isForbidden = !workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()));
+        Optional<String> skipWaits = isForbidden ? whySkipWaits(timer) : Optional.empty();
+        if (isForbidden && !(skipWaits.isPresent() && workshop.skips().allowsAnotherTry(siteOf(due.get())))) {
             return skipOrBlock(key, due.get());
         }
-        switch (window.fire(key, due.get(), nowMillis)) {
+        Outcome outcome = window.fire(key, due.get(), nowMillis);
+        if (!(outcome instanceof Outcome.Waits) && window.headCall().lookups().wasTooEarlyFor(timer)) {
+            window.onBlocked();
+            return true;
+        }
+        switch (outcome) {
             case Outcome.Done _, Outcome.Late _ -> {
                 if (!keepsWhatWasGivenUp(due.get())) {
                     return block(siteOf(due.get()), "no dead-letter topic can take " + timer, null);
@@ -689,8 +724,15 @@ public final class RangeProcessor {
                     replace(key, due.get(), found);
                     return true;
                 }
-                return block(siteOf(due.get()), "for " + timer + " the function threw " + error, error);
+                return block(
+                        siteOf(due.get()),
+                        "for " + timer + " the function threw " + error
+                                + skipWaits.map("; "::concat).orElse(""),
+                        error);
             }
+        }
+        if (isForbidden) {
+            spendSkipsOf(siteOf(due.get()));
         }
         window.endTurn(key, true);
         load.count(key.hash());
@@ -705,7 +747,7 @@ public final class RangeProcessor {
         }
         TimerSuccessor successor =
                 TimerSuccessor.of(due.timer(), homeStage(), skip.get().deadLetter());
-        Optional<String> lack = successor.lackOfLevel(workshop.facilities().features());
+        Optional<String> lack = whySkipWaits(due.timer());
         if (lack.isPresent()) {
             return block(site, lack.get(), null);
         }
@@ -715,8 +757,17 @@ public final class RangeProcessor {
             return block(site, "no dead-letter topic can take " + due.timer(), null);
         }
         replace(key, due, successor.timer());
-        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
+        spendSkipsOf(site);
         return true;
+    }
+
+    private Optional<String> whySkipWaits(Timer timer) {
+        return TimerSuccessor.of(timer, homeStage(), false)
+                .lackOfLevel(workshop.facilities().features());
+    }
+
+    private void spendSkipsOf(CallSite site) {
+        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
     }
 
     private Stage<?, ?> homeStage() {
@@ -746,7 +797,9 @@ public final class RangeProcessor {
     private List<Emitted> uncombined(CachedKey key, @Nullable KeyedTimer timer) {
         List<Emitted> emitted = window.headCall().emitted();
         CombinedRecords combined = workshop.draft().combined();
-        if (!combined.isActive() || emitted.isEmpty()) {
+        if (!combined.isActive()
+                || emitted.isEmpty()
+                || window.headCall().lookups().hasPassedOnAnEarlierTime()) {
             return emitted;
         }
         int partition =

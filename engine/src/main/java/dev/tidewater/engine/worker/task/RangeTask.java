@@ -14,20 +14,22 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.protocol.VerdictReport;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.call.RecentFences;
 import dev.tidewater.engine.worker.commit.InheritedOutputs;
 import dev.tidewater.engine.worker.commit.Participant;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.MergedInput;
+import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * WAITING   → OPEN       every predecessor is closed
- * OPEN      → RELEASING  the grant names successors, and its turn has come; it processes nothing more
+ * OPEN      → RELEASING  the grant names successors; it processes nothing more
  * RELEASING → RELEASED   its keys have no request open, and its last checkpoint is sealed in a commit
  * RELEASED  → CLOSED     that commit counts; successors are told, and which of its outputs are still pending
  * </pre>
@@ -70,10 +72,7 @@ public final class RangeTask implements Participant {
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
-
-    /** When it was granted, or its turn was to come. */
-    private final long dueNanos;
-
+    private final long grantedNanos;
     private Grant grant;
     private Phase phase = Phase.WAITING;
     private @Nullable RangeProcessor processor;
@@ -86,7 +85,6 @@ public final class RangeTask implements Participant {
     private List<Ancestor> ancestors = List.of();
 
     private boolean reportedLanded;
-    private boolean awaitsTurn;
     private boolean requestsHaveEnded;
     private boolean leavesRequestsOpen;
 
@@ -98,8 +96,7 @@ public final class RangeTask implements Participant {
         this.frozenCopies = frozenCopies;
         this.workshop = workshop;
         this.grant = grant;
-        long grantedNanos = workshop.facilities().ports().loop().nanos();
-        this.dueNanos = grantedNanos + Duration.ofMillis(grant.turnInMillis()).toNanos();
+        this.grantedNanos = workshop.facilities().ports().loop().nanos();
         this.turn = new TaskPriority(grantedNanos);
         this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
         this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
@@ -181,10 +178,10 @@ public final class RangeTask implements Participant {
         return timestamp < 0 ? 0 : Math.max(0, nowMillis - timestamp);
     }
 
-    /** How long this term has kept the range's oldest event waiting for a commit. Before it begins, that is since its turn came. */
+    /** How long this term has kept the range's oldest event waiting for a commit. Before it begins, that is since its grant. */
     public long waitedNanos(long nowNanos) {
         return switch (phase) {
-            case WAITING -> Math.max(0, nowNanos - dueNanos);
+            case WAITING -> nowNanos - grantedNanos;
             case OPEN ->
                 Math.max(processor().oldestEventNanos(nowNanos), processor().unreadNanos(nowNanos));
             case RELEASING, RELEASED, CLOSED -> 0;
@@ -333,6 +330,10 @@ public final class RangeTask implements Participant {
                 .map(call -> new UnreadTime(epoch(), call.inquiry()));
     }
 
+    public Stream<Report.KeySchema> unrecordedKeySchemas() {
+        return processor == null ? Stream.empty() : processor.outputSchemas().unrecorded();
+    }
+
     public Stream<VerdictReport> verdictReports() {
         return phase == Phase.OPEN ? sources.stream().flatMap(SourceReader::verdictReports) : Stream.empty();
     }
@@ -408,10 +409,12 @@ public final class RangeTask implements Participant {
                 .newProgress(
                         merged == null ? List.of(input) : merged.queues().toList(),
                         workshop.facilities().ports().witness());
-        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY);
+        RangeInput all = merged == null ? input : merged;
+        RangeLookups lookups = workshop.stages().newLookups(start, all, progress);
+        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
                 workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
-        processor = new RangeProcessor(workshop, start, input, merged == null ? input : merged, state, progress);
+        processor = new RangeProcessor(workshop, start, input, all, state, progress, lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
@@ -423,11 +426,11 @@ public final class RangeTask implements Participant {
         releaseIfSucceeded();
     }
 
-    private void startSources(Checkpoint start, Frontier.Reader marks) {
+    private void startSources(Checkpoint start, Frontier.Reader marks, @Nullable RangeLookups lookups) {
         JobTopology layout = workshop.inputs().layout();
         sources = start.sources(layout.locate(range().partition()).index())
                 .map(source -> new SourceReader(
-                        workshop, start, source, merged == null ? input : merged.queueOf(source), marks))
+                        workshop, start, source, merged == null ? input : merged.queueOf(source), marks, lookups))
                 .toList();
         sources.forEach(source -> source.startAt(start));
     }
@@ -441,14 +444,8 @@ public final class RangeTask implements Participant {
     }
 
     private void releaseIfSucceeded() {
-        if (grant.successors().isEmpty()) {
-            return;
-        }
-        if (grant.turnInMillis() == 0) {
+        if (!grant.successors().isEmpty()) {
             release();
-        } else if (phase == Phase.OPEN && !awaitsTurn) {
-            awaitsTurn = true;
-            workshop.facilities().ports().loop().schedule(Duration.ofMillis(grant.turnInMillis()), this::release);
         }
     }
 
