@@ -12,8 +12,8 @@ import java.time.Instant;
 public final class JoinOrderException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private JoinOrderException(String message) {
-        super(message);
+    public JoinOrderException(String question) {
+        super(question);
     }
 
     static JoinOrderException rowIsGone(String stage, long stampMillis) {
@@ -35,10 +35,6 @@ public final class JoinOrderException extends RuntimeException {
                                 Instant.ofEpochMilli(stampMillis),
                                 new Remedy.OrderJoin(stage, JoinOrder.STAMPS).command(),
                                 new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL).command()));
-    }
-
-    public JoinOrderException(String question) {
-        super(question);
     }
 
     public Problem problemAt(CallSite site) {
