@@ -12,4 +12,4 @@ The leader answers such a question itself, but it looked only at the ranges of t
 It looks at every range that has read the record, which the recorded starts of the growths tell. That costs nothing until a range asks.
 
 ## Test
-`TimeLeapsTest.soDoTheRangesThatShareAPartitionSinceAGrowth` fails without the fix. The first case no longer asks.
+`TimeLeapsTest.afterAGrowthNoRangeAsksAboutALeapThatAnotherHasGoneBy` fails without the fix. The first case no longer asks.

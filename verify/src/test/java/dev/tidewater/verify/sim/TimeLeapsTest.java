@@ -184,7 +184,7 @@ class TimeLeapsTest extends StagedTimes {
     }
 
     @Test
-    void soDoTheRangesThatShareAPartitionSinceAGrowth() {
+    void afterAGrowthNoRangeAsksAboutALeapThatAnotherHasGoneBy() {
         start(TimeLeapsTest::job, 0);
         operator.client().command(new Command.Rescale(2), _ -> {});
         runSeconds(10);
@@ -195,13 +195,6 @@ class TimeLeapsTest extends StagedTimes {
                 .filter(key -> scenario.partitionOf(key, 3) == 2)
                 .toList();
         produce(2, keys.getFirst(), now() - DAY, now());
-        for (int partition : List.of(0, 1)) {
-            String key = keysOf(partition).stream()
-                    .filter(it -> scenario.partitionOf(it, 3) == partition)
-                    .findFirst()
-                    .orElseThrow();
-            produce(partition, key, now(), now());
-        }
         runSeconds(2);
 
         hostThatReadsNothing = hostsWith(1).getFirst();
@@ -212,7 +205,8 @@ class TimeLeapsTest extends StagedTimes {
         hostThatReadsNothing = "";
         runSeconds(10);
 
-        assertPublished(4, keys.size(), 0);
+        assertThat(problems()).isEmpty();
+        assertThat(topics()).hasSize(2 + keys.size()).doesNotContain("bad");
     }
 
     @Test
