@@ -284,15 +284,6 @@ class KafkaLossesTest extends StagedCounts {
         assertRight(4);
     }
 
-    private void goBackAndCountOne() {
-        RemedyAnswer answer = order(new Remedy.ReplaceJournal(true));
-        assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
-        pass(30);
-        count(1);
-        pass(10);
-        assertThat(problems()).isEmpty();
-    }
-
     @Test
     void aLostJournalIsReplacedUnderLoad() {
         replaceTheJournalWithTheClockAheadBy(0);

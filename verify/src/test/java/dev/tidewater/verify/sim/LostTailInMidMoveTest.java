@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -112,13 +110,8 @@ class LostTailInMidMoveTest extends StagedCounts {
         restart(List.of(newOwner));
         isCopySlow = false;
         pass(20);
-        RemedyAnswer answer = order(new Remedy.ReplaceJournal(true));
-        assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
-        pass(30);
-        count(1);
-        pass(10);
+        goBackAndCountOne();
 
-        assertThat(problems()).isEmpty();
         assertThat(counts().stream().distinct()).isEqualTo(upTo(EVENTS + 1));
         assertThat(counts().getLast()).isEqualTo(EVENTS + 1);
     }

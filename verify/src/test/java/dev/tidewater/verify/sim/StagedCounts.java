@@ -185,6 +185,15 @@ abstract class StagedCounts {
         return savepoint;
     }
 
+    void goBackAndCountOne() {
+        RemedyAnswer answer = order(new Remedy.ReplaceJournal(true));
+        assertThat(answer.kind()).as(answer.text()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+        pass(30);
+        count(1);
+        pass(10);
+        assertThat(problems()).isEmpty();
+    }
+
     void restart(List<Machine> machines) {
         machines.forEach(Machine::kill);
         machines.forEach(cluster::boot);
