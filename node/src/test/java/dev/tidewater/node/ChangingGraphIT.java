@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,11 +34,8 @@ class ChangingGraphIT {
 
     @Test
     void everyVisitCountsOnceThroughTwoChangesARescaleAndAKill() throws Exception {
-        Path jar = JobJar.write(directory.resolve("growing.jar"), Growing.class);
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            cluster.upCold("--jar", jar, "--workers=1", "--partitions=2", "--unflushed", "--worker-heap=256m")
-                    .succeeds();
-            StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+            StockKafka kafka = start(cluster, 2);
             try (Admin admin = kafka.admin();
                     Visitors visitors = new Visitors(kafka)) {
                 fillTheNewInputs(kafka, admin);
@@ -88,11 +86,8 @@ class ChangingGraphIT {
 
     @Test
     void aChangeThatWasInterruptedIsFinishedByTheSameCommand() throws Exception {
-        Path jar = JobJar.write(directory.resolve("growing.jar"), Growing.class);
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
-            cluster.upCold("--jar", jar, "--workers=1", "--partitions=1", "--unflushed", "--worker-heap=256m")
-                    .succeeds();
-            StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+            StockKafka kafka = start(cluster, 1);
             try (Visitors visitors = new Visitors(kafka)) {
                 Run interrupted = cluster.runCold("upgrade", "--param=graph=timed", "--no-savepoint");
                 await().atMost(Run.PATIENCE).until(() -> cluster.running().contains("c-new1"));
@@ -107,6 +102,13 @@ class ChangingGraphIT {
                 Visitors.awaitCounts(kafka, "counts", 1, visitors.stop());
             }
         }
+    }
+
+    private StockKafka start(TestCluster cluster, int partitions) throws IOException {
+        Path jar = JobJar.write(directory.resolve("growing.jar"), Growing.class);
+        cluster.upCold("--jar", jar, "--workers=1", "--partitions=" + partitions, "--unflushed", "--worker-heap=256m")
+                .succeeds();
+        return new StockKafka(cluster.status().bootstrap());
     }
 
     private static void awaitTheFirstGuestsChange(TestCluster cluster) {
