@@ -38,6 +38,7 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     private final @Nullable UnknownKeyFields unknownKeyFields;
     private final Map<Integer, ProtobufResolution.Field> ownFields;
     private final boolean readsFiveByteNegatives;
+    private final boolean readsMergedMessages;
     private final boolean isForKeys;
     private final ProtobufCodec<T> forKeys;
 
@@ -45,30 +46,41 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
             Parser<T> parser,
             @Nullable UnknownKeyFields unknownKeyFields,
             boolean readsFiveByteNegatives,
+            boolean readsMergedMessages,
             boolean isForKeys) {
+        this.readsMergedMessages = readsMergedMessages;
         this.readsFiveByteNegatives = readsFiveByteNegatives;
         this.parser = parser;
         this.unknownKeyFields = unknownKeyFields;
         this.ownFields = HAS_DESCRIPTORS ? ProtobufResolution.ofItsOwn(empty()) : Map.of();
         this.isForKeys = isForKeys;
-        this.forKeys = isForKeys ? this : new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, true);
+        this.forKeys = isForKeys
+                ? this
+                : new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, readsMergedMessages, true);
     }
 
     /** As in {@code ProtobufCodec.of(Order.parser())}. */
     public static <T extends MessageLite> ProtobufCodec<T> of(Parser<T> parser) {
-        return new ProtobufCodec<>(parser, null, false, false);
+        return new ProtobufCodec<>(parser, null, false, false, false);
     }
 
     /** It has no effect on values, which keep their unknown fields, or with {@code protobuf-javalite}, which does not show them. */
     public ProtobufCodec<T> withUnknownKeyFields(UnknownKeyFields choice) {
-        return new ProtobufCodec<>(parser, choice, readsFiveByteNegatives, isForKeys);
+        return new ProtobufCodec<>(parser, choice, readsFiveByteNegatives, readsMergedMessages, isForKeys);
     }
 
     // Off by default, since it would misread a sender's wider type. Turn it on when a record waits with its name.
     // See journal/bugs/bug-TN4-five-byte-negatives.md.
     /** Says that a sender writes a negative {@code int32} or enum in five bytes, which could also be a wider type's number. */
     public ProtobufCodec<T> withFiveByteNegatives() {
-        return new ProtobufCodec<>(parser, unknownKeyFields, true, isForKeys);
+        return new ProtobufCodec<>(parser, unknownKeyFields, true, readsMergedMessages, isForKeys);
+    }
+
+    // Off by default, since it would cut a sender's list to its last element. Turn it on when a record waits with its
+    // name, and the sender has no list. See journal/bugs/bug-GL7-list-read-as-its-last-element.md.
+    /** Says that a sender joins messages end to end, so that a field may come twice in a row and the last counts. */
+    public ProtobufCodec<T> withMergedMessages() {
+        return new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, true, isForKeys);
     }
 
     @Override
@@ -174,18 +186,24 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
 
     /** @throws MisreadException if the job's message would hold another value than the sender's */
     T decodeInput(Map<Integer, ProtobufResolution.Field> fields, byte[] bytes, int offset, int length) {
-        Optional<String> doubted = Optional.empty();
-        boolean hasUnknownConstant = false;
-        if (HAS_DESCRIPTORS) {
-            try {
-                ProtobufInputs.Doubts doubts = ProtobufInputs.check(fields, bytes, offset, length);
-                doubted = doubts.fiveBytes();
-                hasUnknownConstant = doubts.hasUnknownConstant();
-            } catch (IOException e) {
-                throw bad(e, bytes, offset, length);
-            }
+        if (!HAS_DESCRIPTORS) {
+            return decode(bytes, offset, length);
+        }
+        ProtobufInputs.Doubts doubts;
+        try {
+            doubts = ProtobufInputs.check(fields, bytes, offset, length);
+        } catch (IOException e) {
+            throw bad(e, bytes, offset, length);
         }
         T value = decode(bytes, offset, length);
+        if (doubts.repeated().isPresent() && !readsMergedMessages) {
+            throw RegistryFraming.inDoubt(
+                    bytes[offset],
+                    "The field " + doubts.repeated().get()
+                            + " has several values, and the job would keep one. Upgrade the job:"
+                            + " make it repeated if the sender has a list, or else add withMergedMessages() to its ProtobufCodec");
+        }
+        Optional<String> doubted = doubts.fiveBytes();
         if (doubted.isPresent() && !readsFiveByteNegatives) {
             throw RegistryFraming.inDoubt(
                     bytes[offset],
@@ -193,8 +211,9 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
                             + " is either negative or too large for that field. Upgrade the job:"
                             + " add withFiveByteNegatives() to its ProtobufCodec if the sender has the job's type, or else widen the field");
         }
-        Optional<String> lost =
-                hasUnknownConstant ? ProtobufFields.lackingAConstant(value).findFirst() : Optional.empty();
+        Optional<String> lost = doubts.hasUnknownConstant()
+                ? ProtobufFields.lackingAConstant(value).findFirst()
+                : Optional.empty();
         if (lost.isPresent()) {
             throw RegistryFraming.inDoubt(
                     bytes[offset],

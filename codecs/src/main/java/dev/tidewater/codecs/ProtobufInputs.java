@@ -24,15 +24,17 @@ final class ProtobufInputs {
     private final CodedInputStream in;
     private final HeapBudget heap = HeapBudget.ofAnInput();
     private Optional<String> doubted = Optional.empty();
+    private Optional<String> repeated = Optional.empty();
     private boolean hasUnknownConstant;
 
     /**
      * What only the codec can judge.
      *
      * @param fiveBytes the name of a field whose five bytes may be a negative {@code int32}, which only a schema tells from a large number
+     * @param repeated the name of a single field that came twice in a row, as a sender's list does
      * @param hasUnknownConstant whether one of the job's enums lacks a number that was sent
      */
-    record Doubts(Optional<String> fiveBytes, boolean hasUnknownConstant) {}
+    record Doubts(Optional<String> fiveBytes, Optional<String> repeated, boolean hasUnknownConstant) {}
 
     private ProtobufInputs(CodedInputStream in) {
         this.in = in;
@@ -42,7 +44,7 @@ final class ProtobufInputs {
     static Doubts check(Map<Integer, Field> fields, byte[] bytes, int offset, int length) throws IOException {
         ProtobufInputs input = new ProtobufInputs(CodedInputStream.newInstance(bytes, offset, length));
         input.walk(fields, 0);
-        return new Doubts(input.doubted, input.hasUnknownConstant);
+        return new Doubts(input.doubted, input.repeated, input.hasUnknownConstant);
     }
 
     private void walk(Map<Integer, Field> fields, int depth) throws IOException {
@@ -62,6 +64,9 @@ final class ProtobufInputs {
                 if (field.isWrittenRepeated() && !field.read().isRepeated()) {
                     require(!seen.get(field.read().getIndex()), field);
                     seen.set(field.read().getIndex());
+                }
+                if (tag == lastTag && !field.isDeclared() && !field.read().isRepeated()) {
+                    repeated = Optional.of(field.read().getFullName());
                 }
                 if (!field.rivals().isEmpty()) {
                     if (field.rivals().intersects(seen)) {

@@ -119,9 +119,11 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     @Override
-    public synchronized void requireOutputSchema() {
-        header();
-        isHeaderInUse = true;
+    public void requireOutputSchema() {
+        synchronized (this) {
+            header();
+            isHeaderInUse = true;
+        }
     }
 
     @Override

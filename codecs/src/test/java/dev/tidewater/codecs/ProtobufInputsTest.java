@@ -12,6 +12,7 @@ import com.google.protobuf.DescriptorProtos.DescriptorProto.ReservedRange;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileOptions;
 import com.google.protobuf.Duration;
+import com.google.protobuf.StringValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import dev.tidewater.api.Codec;
@@ -71,6 +72,16 @@ class ProtobufInputsTest {
         assertThat(read(RegistryCodec.protobuf(bare.withFiveByteNegatives(), 7), record)
                         .getNanos())
                 .isEqualTo(-5);
+    }
+
+    @Test
+    void withNoSchemaAFieldThatComesTwiceInARowWaitsUntilTheJobHasSaidThatTheLastCounts() {
+        byte[] record = HexFormat.of().parseHex("0a01610a0162");
+        ProtobufCodec<StringValue> texts = ProtobufCodec.of(StringValue.parser());
+
+        assertWaits(texts, record, "withMergedMessages()");
+        assertThat(read(texts.withMergedMessages(), record).getValue()).isEqualTo("b");
+        assertThat(read(bare, HexFormat.of().parseHex("080110000807"))).isEqualTo(SEVEN);
     }
 
     @Test

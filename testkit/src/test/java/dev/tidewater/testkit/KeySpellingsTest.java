@@ -39,7 +39,12 @@ class KeySpellingsTest {
     void stateThatIsStoredUnderOneIdStaysWhereItIsAndAnotherIdWaits() {
         Codec<Meter> pinned = OneSchemaKeys.of(BOTH, 4);
         byte[] other = NEW.encode(METER);
+        JobSchema moved = JobSchema.of(job(BOTH), List.of());
 
+        assertThat(Compatibility.ofState(
+                                moved, List.of(JobSchema.of(job(OLD), List.of()).carriedOverTo(moved)))
+                        .orElseThrow())
+                .contains("OneSchemaKeys.of(");
         assertThat(Compatibility.ofState(
                         JobSchema.of(job(pinned), List.of()), List.of(JobSchema.of(job(OLD), List.of()))))
                 .isEmpty();

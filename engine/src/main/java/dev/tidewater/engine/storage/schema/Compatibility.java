@@ -68,7 +68,25 @@ public final class Compatibility {
     }
 
     private static Optional<String> ofState(JobSchema reader, JobSchema writer) {
-        return ofEachStage(reader, writer, (now, then) -> ofStage(now, then, reader.abandoned()));
+        return ofEachStage(
+                reader,
+                writer,
+                (now, then) -> movedState(reader, now, then).or(() -> ofStage(now, then, reader.abandoned())));
+    }
+
+    /** An operator leaves its input's stage if another is put before it, or if its keys come in several schemas. Both can be undone. */
+    private static Optional<String> movedState(JobSchema reader, StageSchema now, StageSchema then) {
+        return then.states().stream()
+                .map(StateSchema::name)
+                .filter(state -> now.records().isEmpty()
+                        && !reader.abandoned().contains(state)
+                        && !reader.declares(now.name(), state))
+                .filter(state -> reader.declares(state.replaceFirst("\\..*", ""), state))
+                .findFirst()
+                .map(
+                        ("does not declare the state '%1$s', whose operator now has a stage of its own and would begin empty. To keep that state, leave the operator first on its input,"
+                                        + " and if the key's codec names several schema ids, wrap that in OneSchemaKeys.of(codec, idOfTheStoredKeys). Or drop it with --abandon-state %1$s")
+                                ::formatted);
     }
 
     /**
