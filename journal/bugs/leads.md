@@ -20,7 +20,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After a restart of 330 workers, the first leading controller lost its place within 15 s.
 
 ## Since d85756c7
-- Late records of one instant from two partitions may be reordered behind `joinAsOf`, as in [TM1](bug-TM1-marks-reorder-an-instant.md). After a growth, a record there that is on time may overtake its key's late one.
 - A restore onto other partitions in mid-load drops the pending tombstones.
 - A dry call takes a pending schema for acceptance.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
