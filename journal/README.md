@@ -603,5 +603,23 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TV1](bugs/bug-TV1-time-behind-an-open-transaction.md). `--start TIME` counted older events if a transaction was open
 - [UP1](bugs/bug-UP1-closed-enum-constant.md). A constant that a proto2 enum lacked was read as the enum's first
 - [UP2](bugs/bug-UP2-protobuf-gaps.md). Protobuf in a registry gave wrong values in three more ways
+- [CL14](bugs/bug-CL14-key-id-registered-by-others.md). An output's keys moved if somebody else registered their new schema
+- [GL3](bugs/bug-GL3-export-drops-verdicts.md). An export dropped schema verdicts and records that give no time
+- [GL4](bugs/bug-GL4-getters-in-an-outputs-key.md). Two workers could write one key of an output with different bytes
+- [GL5](bugs/bug-GL5-rewound-export.md). A join that started from a rewound export did not load its table first
+- [GL6](bugs/bug-GL6-advice-to-abandon-moved-state.md). A refusal advised giving up state that `OneSchemaKeys` would have kept
+- [GL7](bugs/bug-GL7-list-read-as-its-last-element.md). Bare Protobuf read a sender's list as its last element
+- [LD3](bugs/bug-LD3-serial-requests-in-time-order.md). Behind `inTimeOrder()`, a service's requests went one at a time
+- [PB9](bugs/bug-PB9-interrupted-graph-change.md). After an interrupted change of the graph, `upgrade` said that nothing was changed
+- [PC5](bugs/bug-PC5-lost-tail-in-mid-move.md). A journal that lost its tail in mid-move crashed every worker
+- [PD1](bugs/bug-PD1-import-refuses-null.md). The export of a `joinAsOf` that allows lateness could not be imported
+- [TU2](bugs/bug-TU2-import-for-an-erasure-loses-watermarks.md). The way to add `erasedBy` to a function with timers did not keep each partition's watermark
+- [TV2](bugs/bug-TV2-backlog-that-never-ends.md). After an outage of the store, a worker that outran its uploads never got help
+- [TV3](bugs/bug-TV3-leap-asked-after-a-growth.md). After a growth, a range asked about a leap that another had gone by
+- [TV4](bugs/bug-TV4-sparse-backlog-read-many-times.md). A sound backlog of large, sparse records was read five times over
+- [TW1](bugs/bug-TW1-late-records-behind-a-join-as-of.md). `joinAsOf` passed late records on in an order that depended on timing
+- [TW2](bugs/bug-TW2-correction-before-its-closing-result.md). A window's correction overtook its closing result
+- [UP3](bugs/bug-UP3-mistaken-skip-ends-the-leader.md). `skip-record --dead-letter` for a stage with no dead letters ended the leader
+- [UP5](bugs/bug-UP5-group-stands-still-after-a-rejected-login.md). After a rejected login, the consumer group stood still for five minutes
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).
