@@ -1,6 +1,6 @@
 # K46. The promise of 500 ms was missed in recorded runs, and at 2 TB
 
-**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99. On two-core workers [a shrink has added up to 3.3 s](../../docs/benchmarks.md#rescales), when a worker was short of processor time or in a billing run. A grow stays nearer to the limit. Leave cores and bandwidth to spare, and measure your own job at its size.
+**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99. On two-core workers [a shrink has added up to 3.3 s](../../docs/benchmarks.md#rescales), when a worker was short of processor time or in a billing run. A grow soon after a start has added 1 s on one core. Leave cores and bandwidth to spare, and measure your own job at its size.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -13,9 +13,13 @@ It is not known to be one thing. The worst run at 10 GB coincided with a stall o
 
 ## Fix
 [Nine runs on separate machines](../runs/hard-moves-on-separate-machines.md) found and mended many causes, and [the latest run with 2 TB](../../docs/scale.md) kept the limit.
-What is left comes in the first seconds of a move, on a worker that has its own load as well as the misses of its new ranges. The next step is to compare shrinks with and without turns, on the same machines.
+What is left comes in the first seconds of a move, on a worker that has its own load as well as the misses of its new ranges.
+
+Turns were the suspect. [A comparison on one machine](../runs/with-and-without-turns.md) missed the limit as often with them as without, and found no single defect. Its misses, of up to 1,153 ms, all came in a job's first grow or shrink.
+The next step is a profile of those: the copy had yielded all that it may, and the engine's thread still got under half of its core.
 
 ## Test
-There is none, and no test in CI can show it. The misses needed separate machines with 10 GB a worker, and came only in some runs. CI shares one machine among several tests,
-so a limit on latency there would measure the neighbours, and simulated time says nothing of real disks, networks or collectors.
+`BusyShrinkTest.soDoesOneThatLeavesThemAFifthOfTheirTime` is expected to fail. In the simulator, eight workers shrink to five that are 80% busy with bills, and a fetch costs each end as much as a bill.
+The longest wait is about 1.3 s, against 0.35 s once all has landed. The same shrink keeps the limit if it leaves them half busy.
+The test sets those costs itself, so it shows the overload of a new owner, and would not see a cheaper fetch or a real collector.
 `EverydayIT` checks only that the benchmark runs, reports its latency and gets right answers.

@@ -1,5 +1,8 @@
 # Moves in turns
 
+**Turns have been taken out**, since [they put off the switch of ownership](../bugs/bug-KN26-turns-put-off-the-switch.md) and [kept the 500 ms no more often](../runs/with-and-without-turns.md).
+We had guessed that they harmed a shrink and gained nothing. Both guesses were wrong: they made a grow somewhat gentler. Keeping them for grows alone would still have broken PR10.
+
 ## The problem
 On separate machines a grow of the plain job added 350 to 520 ms in its first seconds. A new owner began all five of its ranges at once. They shared the link for their
 [briefs](first-seconds.md), so all five missed for the three seconds that those took, on code that was partly cold.
