@@ -37,3 +37,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `GraphChangeTest.recordsOnTheirWayThroughADroppedStageArriveOnce` leaves it to chance whether records are on their way, and no longer fails if stages stop undrained. Eighteen other cases do. It should hold the records up itself.
 - `LEDGER` seed 92052 of 3c65c5910 does not come to rest, since one worker reports `input-misplaced` for ten minutes. The workload's strays are probably over a third of that worker's input, which would make the report right and the checker wrong.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
+- Seeds 176, 241 and 251 of `CALM_COPIES` failed with "nothing moves" before the fix of [MV6](bug-MV6-full-cache-waits-for-a-paced-copy.md), and were not run again. That check does not count copied bytes as progress, so a copy at 5 kB/s may just take over its 30 s.

@@ -49,6 +49,7 @@ final class FlushScheduler {
         if (recentBytes > facilities.settings().snapshotJournalBytes()) {
             backlog.spillOne(open, countedCommit);
         }
+        open.stream().filter(this::isHeldForFlush).forEach(RangeState::onHeldForFlush);
         int mostLayers = 0;
         int running = 0;
         for (RangeState state : open) {
@@ -130,10 +131,13 @@ final class FlushScheduler {
     boolean hasRoomFor(RangeTask range) {
         return range.whileOpen()
                 .map(RangeProcessor::state)
-                .filter(state -> state.upkeep().isFarBehind()
-                        || state.mustSaveInheritanceFirst()
-                        || (pressure() > 2 && state.lineage().recentBytes() > 0))
+                .filter(state ->
+                        state.upkeep().isFarBehind() || state.mustSaveInheritanceFirst() || isHeldForFlush(state))
                 .isEmpty();
+    }
+
+    private boolean isHeldForFlush(RangeState state) {
+        return pressure() > 2 && state.lineage().recentBytes() > 0;
     }
 
     Optional<Wait> waitOf(RangeTask range) {

@@ -64,6 +64,7 @@ final class LedgerSimulation extends Simulation {
         MAINTENANCE,
         PARTS,
         SLOW_COPIES,
+        CALM_COPIES,
         WORKING_SETS
     }
 
@@ -114,6 +115,10 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.PARTS);
     }
 
+    static LedgerSimulation ofCalmCopies(long seed) {
+        return new LedgerSimulation(seed, Story.CALM_COPIES);
+    }
+
     static LedgerSimulation ofSlowCopies(long seed) {
         return new LedgerSimulation(seed, Story.SLOW_COPIES);
     }
@@ -133,6 +138,7 @@ final class LedgerSimulation extends Simulation {
                 switch (story) {
                     case WORKING_SETS -> Scenario::drawWithWorkingSets;
                     case SLOW_COPIES -> Scenario::drawWithSlowCopies;
+                    case CALM_COPIES -> dice -> Scenario.drawWithSlowCopies(dice, /* oddsOfNoFault= */ 1);
                     default -> Scenario::draw;
                 });
         this.story = story;
@@ -165,7 +171,7 @@ final class LedgerSimulation extends Simulation {
             case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
             case MAINTENANCE -> playOnlyMaintenance();
             case PARTS -> playInParts();
-            case SLOW_COPIES -> playOnlyAStorm();
+            case SLOW_COPIES, CALM_COPIES -> playOnlyAStorm();
             case STALLS -> playOnlyStalls();
             case WORKING_SETS -> playOnlyFailovers();
         }

@@ -25,6 +25,8 @@ enum SimulatedJob {
     WORKING_SETS(LedgerSimulation::ofWorkingSets),
     /** The ledger is rescaled often, and its state is copied at a slow fixed rate. */
     SLOW_COPIES(LedgerSimulation::ofSlowCopies),
+    /** The same with no fault, so no range may stall. */
+    CALM_COPIES(LedgerSimulation::ofCalmCopies),
 
     /** Windows are chained in one stage, and their records are combined on the way to others. */
     ROLLUPS(RollupSimulation::new),

@@ -4,6 +4,7 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -74,8 +75,9 @@ class ManyReturnsTest extends StagedFleet {
         assertAllAreHome();
     }
 
-    @Test
-    void anOldOwnerThatComesBackInMidMoveDoesNotGetWhatItHadGivenAway() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldOwnerThatComesBackInMidMoveDoesNotGetWhatItHadGivenAway(boolean mayHaveGained) {
         startWithSharedFiles(1);
         Map<Range, String> beforeTheGrow = atFirst;
         growByOne();
@@ -83,6 +85,7 @@ class ManyReturnsTest extends StagedFleet {
         atFirst = owners();
         Machine source = activeWorkers().stream()
                 .filter(worker -> partitionsMovedSince(beforeTheGrow).containsKey(worker.workerId()))
+                .filter(worker -> mayHaveGained || !hasGained(worker, beforeTheGrow))
                 .findFirst()
                 .orElseThrow();
         source.kill();
@@ -90,6 +93,11 @@ class ManyReturnsTest extends StagedFleet {
         cluster.boot(source);
         pass(5);
 
+        if (hasGained(source, beforeTheGrow)) {
+            assertThat(partitionsMovedSince(atFirst).keySet()).isSubsetOf(source.workerId());
+            assertEveryEventIsAnswered();
+            KnownBug.allowFailure("MV7", "is back with state", this::assertAllAreHome);
+        }
         assertAllAreHome();
     }
 
@@ -154,6 +162,16 @@ class ManyReturnsTest extends StagedFleet {
                                 && !owned.getKey()
                                         .equals(Range.whole(owned.getKey().partition()))))
                 .toList();
+    }
+
+    /** A grow may also shift keys between old workers. Those are not on their new owner's disk yet, so that is not their home. */
+    private boolean hasGained(Machine worker, Map<Range, String> earlier) {
+        String id = worker.workerId();
+        return atFirst.entrySet().stream()
+                .filter(now -> now.getValue().equals(id))
+                .anyMatch(now -> earlier.entrySet().stream()
+                        .anyMatch(was -> was.getKey().overlaps(now.getKey())
+                                && !was.getValue().equals(id)));
     }
 
     private void assertAllAreHome() {

@@ -77,6 +77,12 @@ class SimulationTest {
     }
 
     @Test
+    void aSlowCopyStallsNoRange() {
+        assertThat(Campaign.run(SimulatedJob.CALM_COPIES, 1, 60, CORES, _ -> {}).failures())
+                .isEmpty();
+    }
+
+    @Test
     void rescalesWithSlowCopiesKeepEveryPromise() {
         Campaign campaign = Campaign.run(SimulatedJob.SLOW_COPIES, 1, 40, CORES, _ -> {});
 

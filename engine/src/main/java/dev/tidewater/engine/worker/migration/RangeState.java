@@ -197,6 +197,13 @@ public final class RangeState {
                 && spanCopy.mustBeSavedFirst(() -> upkeep.problem().isPresent());
     }
 
+    /** Hears that the range processes nothing until it has been flushed, which it cannot be without its inherited spans. */
+    public void onHeldForFlush() {
+        if (spanCopy != null) {
+            spanCopy.hedge();
+        }
+    }
+
     public long bytesLeft() {
         return runs.bytesLeft();
     }

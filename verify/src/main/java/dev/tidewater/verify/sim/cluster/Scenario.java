@@ -54,12 +54,18 @@ public record Scenario(
         long outputClockLagMillis,
         boolean longAbsence) {
 
+    private static final double ODDS_OF_NO_FAULT = 0.08;
+
     public static Scenario draw(Dice dice) {
-        return draw(dice, () -> dice.between(1, 5), 0, List.of());
+        return draw(dice, () -> dice.between(1, 5), 0, List.of(), ODDS_OF_NO_FAULT);
     }
 
     private static Scenario draw(
-            Dice dice, IntSupplier partitions, long transferBytesPerSecond, List<Order> sureOrders) {
+            Dice dice,
+            IntSupplier partitions,
+            long transferBytesPerSecond,
+            List<Order> sureOrders,
+            double oddsOfNoFault) {
         // A forgotten id and a broker's wrong stamps are within the fault model, but not together.
         int oddity = dice.below(10);
         return new Scenario(
@@ -81,7 +87,7 @@ public record Scenario(
                 Stream.concat(some(dice, Order.values(), dice.between(1, 8)).stream(), sureOrders.stream())
                         .toList(),
                 dice.spread(300 * MILLIS, 3 * SECONDS),
-                dice.chance(0.08) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 30)),
+                dice.chance(oddsOfNoFault) ? List.of() : some(dice, Fault.values(), (int) dice.spread(1, 30)),
                 dice.spread(100 * MILLIS, 1500 * MILLIS),
                 dice.chance(0.25) ? dice.between(1, 3) : 0,
                 dice.chance(0.5) ? Integer.MAX_VALUE - (int) dice.spread(1, 300) : 0,
@@ -91,7 +97,16 @@ public record Scenario(
 
     /** Rescales are frequent, and copies so slow that even these small ranges take seconds to land. */
     public static Scenario drawWithSlowCopies(Dice dice) {
-        return draw(dice, () -> dice.between(4, 8), dice.spread(2_000, 20_000), List.of(Order.RESCALE, Order.FLAP));
+        return drawWithSlowCopies(dice, ODDS_OF_NO_FAULT);
+    }
+
+    public static Scenario drawWithSlowCopies(Dice dice, double oddsOfNoFault) {
+        return draw(
+                dice,
+                () -> dice.between(4, 8),
+                dice.spread(2_000, 20_000),
+                List.of(Order.RESCALE, Order.FLAP),
+                oddsOfNoFault);
     }
 
     /** A few keys read a little of their large maps, and snapshots are frequent, so working sets are worth saving and restoring. */
