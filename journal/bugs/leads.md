@@ -3,9 +3,6 @@
 Testers who had written none of the code suspected these, mostly by reading it. None has been shown on a running job, so none is among [the known issues](../../README.md#known-issues), and none has a test.
 Nearly every part that such testers looked at had bugs that the project's own checks had missed, and so had many of the fixes. Expect more where they did not look.
 
-**Codecs**
-- The keys of outputs and of undeclared maps are not checked for getters with no fixed order.
-
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 - The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.
@@ -23,13 +20,10 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After a restart of 330 workers, the first leading controller lost its place within 15 s.
 
 ## Since d85756c7
-- Late records of one instant from two partitions may be reordered behind `joinAsOf`, as in [TM1](bug-TM1-marks-reorder-an-instant.md). After a growth, a record there that is on time may overtake its key's late one.
-- An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.
+- A restore onto other partitions in mid-load drops the pending tombstones.
 - A dry call takes a pending schema for acceptance.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
-- An export drops `timeless` records and schema verdicts.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
-- A registry that refuses the listing of versions five times, and then stops refusing, can move an output's keys.
 - [KN5's question](../../docs/time.md#one-wrong-time) may be asked of a sound, sparse backlog that has one straggler.
 - Just after `order-join` goes from arrival to stamps, an event may get a later row.
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
@@ -37,4 +31,5 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `GraphChangeTest.recordsOnTheirWayThroughADroppedStageArriveOnce` leaves it to chance whether records are on their way, and no longer fails if stages stop undrained. Eighteen other cases do. It should hold the records up itself.
 - `LEDGER` seed 92052 of 3c65c5910 does not come to rest, since one worker reports `input-misplaced` for ten minutes. The workload's strays are probably over a third of that worker's input, which would make the report right and the checker wrong.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
+- The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
 - Seeds 176, 241 and 251 of `CALM_COPIES` failed with "nothing moves" before the fix of [MV6](bug-MV6-full-cache-waits-for-a-paced-copy.md), and were not run again. That check does not count copied bytes as progress, so a copy at 5 kB/s may just take over its 30 s.

@@ -4,7 +4,9 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,11 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     private final OutputIds ids;
 
     /** The header of what it writes. Null unless it has a subject. */
-    private final @Nullable RegistryLookup<byte[]> header;
+    private volatile @Nullable RegistryLookup<byte[]> header;
+
+    // Guarded by this.
+    private List<Integer> publishedIds = List.of();
+    private boolean isHeaderInUse;
 
     // A codec shares these with those that are made from it.
     private final Map<Integer, RegistryLookup<RegistryFormat.Reader<T>>> readers;
@@ -59,8 +65,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.subject = subject;
         this.isSubjectChosen = isSubjectChosen;
         this.ids = ids;
-        this.header =
-                subject == null ? null : new RegistryLookup<>(registry, () -> ids.prefixOf(format, subject, registry));
+        this.header = lookUpHeader(List.of());
         this.readers = origin.readers;
         this.variants = origin.variants;
     }
@@ -94,8 +99,29 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     @Override
-    public void requireOutputSchema() {
+    public synchronized void onPublishedWith(List<Integer> schemaIds) {
+        if (isHeaderInUse || schemaIds.equals(publishedIds)) {
+            return;
+        }
+        publishedIds = List.copyOf(schemaIds);
+        // A warm-up may have chosen an id already, and as a rule the right one.
+        RegistryLookup<byte[]> chosen = header;
+        if (chosen == null
+                || !chosen.isAnswered()
+                || publishedIds.indexOf(outputSchemaId().orElseThrow()) != 0) {
+            header = lookUpHeader(publishedIds);
+        }
+    }
+
+    @Override
+    public OptionalInt outputSchemaId() {
+        return OptionalInt.of(RegistryFraming.idOf(header(), 0, RegistryFraming.HEADER_BYTES));
+    }
+
+    @Override
+    public synchronized void requireOutputSchema() {
         header();
+        isHeaderInUse = true;
     }
 
     @Override
@@ -159,12 +185,20 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
                 any -> new SchemaRegistryCodec<>(this, itsStored, itsSubject, isChosen, itsIds));
     }
 
+    private @Nullable RegistryLookup<byte[]> lookUpHeader(List<Integer> recorded) {
+        String name = subject;
+        return name == null
+                ? null
+                : new RegistryLookup<>(registry, () -> ids.prefixOf(recorded, format, name, registry));
+    }
+
     private byte[] header() {
-        if (header == null) {
+        RegistryLookup<byte[]> lookup = header;
+        if (lookup == null) {
             throw new IllegalStateException(
                     "a codec that is in(registry) needs a subject to write; give it to an Output as it is, or call withSubject(...)");
         }
-        return header.get();
+        return lookup.get();
     }
 
     private RegistryFormat.Reader<T> readerOf(int id) {

@@ -4,6 +4,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.SkippedTimer;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Loop;
@@ -17,7 +18,6 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
-import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
@@ -154,7 +154,7 @@ public final class RangeProcessor {
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
         this.parts = new PartitionParts(workshop);
-        this.outputSchemas = new OutputSchemas(call.stage());
+        this.outputSchemas = new OutputSchemas(call.stage(), workshop.inputs()::layout);
         this.blockage = new Blockage(workshop.facilities(), start);
         workshop.skips().onInherited(start.skippedTimers());
     }
@@ -174,6 +174,10 @@ public final class RangeProcessor {
 
     public Holding holding() {
         return timers == null ? Holding.NONE : timers.holding();
+    }
+
+    OutputSchemas outputSchemas() {
+        return outputSchemas;
     }
 
     /** Returns whether it could go on at once. */
@@ -369,11 +373,11 @@ public final class RangeProcessor {
         return mark;
     }
 
-    /** Marks of earlier stages that are lower than this would make no difference to its timers. */
+    /** Marks of earlier stages that are lower than this would make no difference to its timers or its reads. */
     public long awaitedMark() {
-        boolean readsMarks =
-                workshop.stages().of(sealed.range().partition()).stage().isInternal();
-        return timers == null || !readsMarks ? Long.MAX_VALUE : timers.awaitedWatermark();
+        long awaited = timers == null || !homeStage().isInternal() ? Long.MAX_VALUE : timers.awaitedWatermark();
+        // Whatever can expire has a timer, but that may be due long after a read must stop showing it.
+        return awaited != Long.MAX_VALUE && StoredExpiry.isInEventTime(homeStage()) ? WatermarkRule.NONE : awaited;
     }
 
     /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
@@ -426,7 +430,7 @@ public final class RangeProcessor {
                 blockage.problem()
                         .or(outputSchemas::problem)
                         .or(input::problem)
-                        .or(() -> state.problem().map(why -> StoreProblem.STATE_UNAVAILABLE.of(sealed.range(), why)))
+                        .or(() -> state.problem(sealed.range()))
                         .or(() -> looping.map(LoopingCall::problem))
                         .or(this::joinProblem),
                 blockage.site().or(input::questioned).or(() -> looping.map(LoopingCall::site)),
