@@ -74,6 +74,7 @@ public final class Batch {
                 items.stream()
                         .map(item -> item.withKey(Step.newKeyOf(item.text())))
                         .toList();
+            case BROADCAST_LOOKUP -> join(items.stream(), Script.TARIFFS, Item::sentMillis);
             case JOIN -> join(items.stream(), Script.PLANS, Item::sentMillis);
             case JOIN_AS_OF -> join(items.stream().sorted(BY_TURN), Script.RATES, Item::millis);
             case INTERVAL_JOIN -> pair(items, payments);

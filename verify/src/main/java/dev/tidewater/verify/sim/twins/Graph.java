@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.twins;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -32,6 +33,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
     static final Output<String, String> RESULTS = Output.appends("results", Codecs.STRING, Codecs.STRING);
     static final Output<String, String> ECHOES = Output.appends("echoes", Codecs.STRING, Codecs.STRING);
     static final String LATE = "late";
+    private static final BroadcastTable<String, String> TARIFFS =
+            new BroadcastTable<>(Script.TARIFFS, Codecs.STRING, Codecs.STRING);
 
     enum Detour {
         NONE,
@@ -74,7 +77,9 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         boolean isRekeyed = false;
         for (int i = 0; i < recipe.steps().size(); i++) {
             Step step = recipe.steps().get(i);
-            if (step != Step.REKEY) {
+            if (step == Step.BROADCAST_LOOKUP) {
+                flow = flow.join(TARIFFS, _ -> Script.TARIFFS, Step::joined);
+            } else if (step != Step.REKEY) {
                 KeyedFlow<String, String> keyed = isRekeyed
                         ? flow.keyBy(Step::newKeyOf, Codecs.STRING, Codecs.STRING)
                         : flow.byKey(Codecs.STRING);
@@ -108,7 +113,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
 
     private Flow<String, String> attach(Step step, String name, KeyedFlow<String, String> flow, Pipeline pipeline) {
         return switch (step) {
-            case REKEY -> throw new IllegalArgumentException("a change of key is no operator");
+            case REKEY, BROADCAST_LOOKUP -> throw new IllegalArgumentException(step + " has no state");
             case JOIN -> flow.join(name, pipeline.table(timedByStamps(name, Script.PLANS)), Step::joined);
             case JOIN_AS_OF -> flow.joinAsOf(name, versions(name, Script.RATES, pipeline), Step::joined);
             case INTERVAL_JOIN ->

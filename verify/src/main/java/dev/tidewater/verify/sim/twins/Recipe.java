@@ -15,7 +15,7 @@ public record Recipe(Lateness lateness, boolean acceptsCompaction, List<Step> st
     }
 
     public static Recipe draw(Dice dice) {
-        Recipe recipe = new Recipe(dice.pick(List.of(Lateness.values())), dice.chance(0.7), List.of());
+        Recipe recipe = new Recipe(dice.pick(List.of(Lateness.values())), dice.chance(0.85), List.of());
         for (int left = dice.between(1, 4); left > 0 && !recipe.endsWithUpdates(); left--) {
             List<Step> possible = Stream.concat(
                             Stream.of(Step.values()), Stream.of(Step.JOIN, Step.JOIN, Step.JOIN_AS_OF))
@@ -58,6 +58,7 @@ public record Recipe(Lateness lateness, boolean acceptsCompaction, List<Step> st
             case REKEY -> !steps.contains(Step.REKEY);
             case JOIN_AS_OF, UPDATING_WINDOW, ERASED_WINDOW -> true;
             // What a timer emits counts as sent when it fires.
+            case BROADCAST_LOOKUP -> canGoOnWith(Step.JOIN) && isOrdered();
             case JOIN -> steps.stream().noneMatch(Step::waitsForTheWatermark);
             case REDUCE -> isOrdered();
             case ERASED_REDUCE -> !allowsLateness() || !steps.contains(Step.REKEY);

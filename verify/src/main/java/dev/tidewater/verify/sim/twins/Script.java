@@ -19,6 +19,7 @@ public record Script(List<Sent> records, long endMillis) {
     static final String PLANS = "plans";
     static final String RATES = "rates";
     static final String CUSTOMERS = "customers";
+    static final String TARIFFS = "tariffs";
     static final String NOTES = "notes";
     static final List<String> TABLES = List.of(PLANS, RATES, CUSTOMERS, NOTES);
     static final List<String> TOPICS = List.of(USES, PAYMENTS, PLANS, RATES, CUSTOMERS, NOTES);
@@ -28,6 +29,9 @@ public record Script(List<Sent> records, long endMillis) {
     private static final String FILLER = "#filler";
     private static final int FILLER_KEYS = 40;
     private static final long LENGTH_MILLIS = 40_000;
+    /** A lookup that keeps up may see a change of a broadcast table that is sent just after its event. */
+    private static final long QUIET_BEFORE_A_TARIFF_MILLIS = 1_000;
+
     private static final long LONGEST_WAIT_MILLIS = 12_000;
 
     /** Event times are coarse, so that many are equal, and fall on the edges of windows. */
@@ -42,6 +46,11 @@ public record Script(List<Sent> records, long endMillis) {
         long endMillis = startMillis + LENGTH_MILLIS;
         List<Sent> records = new ArrayList<>();
         for (long millis = startMillis; millis < endMillis; millis += dice.spread(1, 300)) {
+            if (dice.chance(0.008)) {
+                millis += QUIET_BEFORE_A_TARIFF_MILLIS;
+                records.add(new Sent(millis, TARIFFS, TARIFFS, dice.chance(0.2) ? null : "t" + records.size()));
+                continue;
+            }
             String topic = dice.chance(0.5) ? USES : dice.pick(TOPICS);
             long age = dice.uniform(0, hasLateUses && dice.chance(0.2) ? 8_000 : DISORDER.toMillis() - GRAIN_MILLIS);
             String value = (millis - age) / GRAIN_MILLIS * GRAIN_MILLIS + "#" + records.size();
@@ -71,9 +80,10 @@ public record Script(List<Sent> records, long endMillis) {
         return records.stream().filter(sent -> sent.topic().equals(topic));
     }
 
+    /** The one tariff holds for every key. */
     Optional<String> rowAt(String table, String key, long millis) {
         return in(table)
-                .filter(change -> change.key().equals(key) && change.millis() <= millis)
+                .filter(change -> (table.equals(TARIFFS) || change.key().equals(key)) && change.millis() <= millis)
                 .reduce((_, later) -> later)
                 .map(Sent::value);
     }

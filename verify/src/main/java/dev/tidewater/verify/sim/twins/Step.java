@@ -6,6 +6,7 @@ import java.util.Optional;
 /** An operator that a {@link Recipe} can have. */
 public enum Step {
     REKEY,
+    BROADCAST_LOOKUP,
     JOIN,
     JOIN_AS_OF,
     INTERVAL_JOIN,
@@ -27,7 +28,7 @@ public enum Step {
     }
 
     boolean waitsForTheWatermark() {
-        return this != REKEY && this != JOIN && this != REDUCE;
+        return this != REKEY && this != BROADCAST_LOOKUP && this != JOIN && this != REDUCE;
     }
 
     static String newKeyOf(String text) {

@@ -69,6 +69,7 @@ public final class Twin {
         cluster.deployEach(machine -> installed.computeIfAbsent(machine, _ -> build), this::onRefusal);
         cluster.kafka().observe((partition, _, entry) -> collect(partition, entry));
         Script.TOPICS.forEach(topic -> cluster.kafka().grow(topic, scenario.partitions()));
+        cluster.kafka().grow(Script.TARIFFS, 1);
         long nowMillis = world.timeline().wallMillis();
         script.records()
                 .forEach(sent ->
