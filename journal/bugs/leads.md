@@ -3,9 +3,6 @@
 Testers who had written none of the code suspected these, mostly by reading it. None has been shown on a running job, so none is among [the known issues](../../README.md#known-issues), and none has a test.
 Nearly every part that such testers looked at had bugs that the project's own checks had missed, and so had many of the fixes. Expect more where they did not look.
 
-**Codecs**
-- The keys of outputs and of undeclared maps are not checked for getters with no fixed order.
-
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 - The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.
@@ -23,7 +20,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After a restart of 330 workers, the first leading controller lost its place within 15 s.
 
 ## Since d85756c7
-- An export whose offsets are rewound by hand keeps its `begun` and `unread_since`. A restore onto other partitions in mid-load drops the pending tombstones.
+- A restore onto other partitions in mid-load drops the pending tombstones.
 - A dry call takes a pending schema for acceptance.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
@@ -34,3 +31,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `GraphChangeTest.recordsOnTheirWayThroughADroppedStageArriveOnce` leaves it to chance whether records are on their way, and no longer fails if stages stop undrained. Eighteen other cases do. It should hold the records up itself.
 - `LEDGER` seed 92052 of 3c65c5910 does not come to rest, since one worker reports `input-misplaced` for ten minutes. The workload's strays are probably over a third of that worker's input, which would make the report right and the checker wrong.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
+- The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
