@@ -21,6 +21,7 @@ On d85756c7, 26 of the first 50 seeds fail. That run renamed no source, since th
 | TW1 | 3, 8, 24 | `joinAsOf` passed on late records in another order |
 
 Building it showed [TW1](../bugs/bug-TW1-late-records-behind-a-join-as-of.md), and its seeds found [TW3](../bugs/bug-TW3-lookups-before-the-first-worker.md).
+Seed 237 fails: an upgrade asks for `--same-fields`, since two interval joins in a row read one topic ([PB4](../bugs/bug-PB4-swapped-sides-of-one-topic.md)), and the check gives no such option.
 
 ## What it leaves out
 - A stream with late records does not grow, since its partitions decide which are late ([ER1](../bugs/bug-ER1-erasure-without-a-sound-mark.md)).
