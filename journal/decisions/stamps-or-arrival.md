@@ -7,7 +7,7 @@ Only the last was built. The others were ruled out by argument.
 - **Always go by timestamps.** An event from a slow clock then misses the change that it answers, [27 times in 60](joins-that-are-behind.md).
 - **Require `LogAppendTime`.** That refuses jobs which work, and overwrites the times of `EventTime.ofRecords`.
 - **Ask whenever a timestamp is old, or goes back in its partition.** Backfills, timers and several sound producers all do that.
-- **Ask only if the two orders give this event different rows, and keep the answer with the stage.** A sound job is still asked once, when a broker's outage first holds an event up across a change of its row. So the answer can be given in advance.
+- **Ask only if the two orders give this event different rows, and keep the answer with the stage.** A sound job is still asked once, when an event is first held up across a change of its row, unless [an outage of Kafka](../bugs/bug-PD2-broker-restart-stops-a-join.md) explains that. So the answer can be given in advance.
 
 Replaced rows are kept for three minutes because a producer gives a record up after two by default.
 

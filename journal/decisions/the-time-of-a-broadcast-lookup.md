@@ -35,6 +35,9 @@ Otherwise the timer can see a table that is later, up to the latest ([KN4b](../b
 
 **"Any event should see the table of its time."** A function that throws for a missing row would then block for ever, though sending the row had always mended it.
 
+**"A change that arrives long after its timestamp counts from its arrival."** The promise check moves every clock but the senders' on by an hour during an outage, and 145 events then missed a change.
+They had gone by their slow timestamps, and the changes by arrival. Such a change now counts from its timestamp, and is in doubt if that is over three minutes old.
+
 ## Cost
 These are calculated, not measured. Jobs with no broadcast table pay nothing.
 - Up to 32 MiB more heap for each table on each worker.

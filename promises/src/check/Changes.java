@@ -82,12 +82,16 @@ final class Changes {
         spawn("watch", clients::watch);
         run.startJob();
         // The senders stamp each record as they send it, and the faults hold up deliveries.
-        String order = "{\"stage\":\"planned\",\"by\":\"stamps\",\"confirm\":true}";
-        if (!await(120, () -> clients.order("order-join", order).code() == 200)) {
-            note("harness-error", "the join could not be told to go by stamps");
-        }
+        orderByStamps("planned");
         spawn("follow", customers::follow);
         return load;
+    }
+
+    private void orderByStamps(String stage) {
+        String order = "{\"stage\":\"" + stage + "\",\"by\":\"stamps\",\"confirm\":true}";
+        if (!await(120, () -> clients.order("order-join", order).code() == 200)) {
+            note("harness-error", "stage " + stage + " could not be told to go by stamps");
+        }
     }
 
     private void create(NewTopic topic) {
@@ -187,6 +191,8 @@ final class Changes {
         if (!await(120, () -> !clients.ends(between).containsValue(0L))) {
             note("harness-error", "some partitions between stages have nothing to trim: " + clients.ends(between));
         }
+        // The senders' clocks stay where they are, so the job will find them an hour slow.
+        orderByStamps("usage");
         note("fault", "kill every worker and controller, for an hour (trap)");
         cluster.nodes().forEach(Node::kill);
         // The dead workers' last batches may still be on their way to the other replicas.

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.engine.port.Records;
-
 /** Who gave a record its timestamp. */
 public enum Stamper {
     /** A timer did, or nobody has recorded it, as below feature level 2. */
@@ -11,20 +9,22 @@ public enum Stamper {
     SENDER,
 
     /** The broker did when it arrived, since the topic has {@code LogAppendTime}. */
-    BROKER;
+    BROKER,
+
+    /** Its sender did, at about the time when the job saw that Kafka could not take it. That explains a late arrival. */
+    HELD_UP;
 
     private static final int OF_SENDER = 1;
     private static final int OF_BROKER = 2;
-
-    public static Stamper of(Records records) {
-        return records.areStampedByBroker() ? BROKER : SENDER;
-    }
+    private static final int OF_HELD_UP = 3;
 
     public static Stamper ofBits(long bits) {
-        if (bits == OF_SENDER) {
-            return SENDER;
-        }
-        return bits == OF_BROKER ? BROKER : OTHER;
+        return switch ((int) bits) {
+            case OF_SENDER -> SENDER;
+            case OF_BROKER -> BROKER;
+            case OF_HELD_UP -> HELD_UP;
+            default -> OTHER;
+        };
     }
 
     /** As it is stored, in two bits that earlier builds left at 0. */
@@ -33,6 +33,7 @@ public enum Stamper {
             case OTHER -> 0;
             case SENDER -> OF_SENDER;
             case BROKER -> OF_BROKER;
+            case HELD_UP -> OF_HELD_UP;
         };
     }
 }

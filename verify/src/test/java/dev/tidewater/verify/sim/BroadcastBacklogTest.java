@@ -307,6 +307,18 @@ class BroadcastBacklogTest extends StagedPrices {
     }
 
     @Test
+    void anEventSeesTheChangeBeforeItIfBothSendersClocksFellBehindInTheOutage() {
+        Runnable mend = cluster.kafka().takeOffline(INPUT);
+        pass(100);
+        write(ROWS, "key", "2", 60_000);
+        write(INPUT, "key", "0", 60_000);
+        mend.run();
+        pass(20);
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
     void atLevelOneABacklogSeesTheLatestRowsUntilTheLevelRises() {
         StagedPrices old = new BroadcastBacklogTest();
         old.cluster.pinFeatureLevel(1);

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which row a join gives an event when Kafka's timestamps contradict the order of arrival, and when it asks. */
 class JoinOrderTest extends StagedJoin {
@@ -55,6 +56,39 @@ class JoinOrderTest extends StagedJoin {
         answerAsAdvised(answer);
 
         assertHealthyWith(row);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEventThatAnOutageOfKafkaHeldUpGoesByItsStampAndALaterOneIsAQuestion(boolean isSeen) {
+        List<Machine> absent = isSeen ? List.of() : cluster.workers();
+        absent.forEach(Machine::kill);
+        Runnable mend = isSeen ? cluster.kafka().takeOffline(INPUT) : only(INPUT)::electUncleanedReplica;
+        pass(8);
+        mend.run();
+        absent.forEach(cluster::boot);
+        pass(isSeen ? 1 : 20);
+        holdUpAnEventAcross(2, 1_000);
+        assertHealthyWith(1L);
+
+        pass(30);
+        holdUpAnEventAcross(3, 1_000);
+
+        assertThat(problems().toString()).contains("order-join");
+    }
+
+    @Test
+    void anOutageDoesNotExplainStampsThatRanEarlyBeforeIt() {
+        produce(INPUT, 0, 1_800);
+        pass(1);
+        Runnable mend = cluster.kafka().takeOffline(INPUT);
+        pass(8);
+        mend.run();
+        pass(1);
+        holdUpAnEventAcross(2, 1_000);
+
+        assertThat(laterResults()).containsExactly(1L);
+        assertThat(problems().toString()).contains("order-join");
     }
 
     @Test

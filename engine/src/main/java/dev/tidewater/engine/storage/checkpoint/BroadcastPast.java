@@ -52,7 +52,7 @@ public record BroadcastPast(
 
     public record Place(@Field(1) int partition, @Field(2) long offset) {}
 
-    /** @param rows how many keys had a row before the offset. A reader that finds fewer knows that compaction has taken some */
+    /** @param rows how many keys had a row before the offset, or -1. A reader that finds fewer knows that compaction has taken some */
     public record Prefix(@Field(1) long offset, @Field(2) int rows) {}
 
     /** For the keys of a slice that these ranges held. It is empty unless all of them have one. */

@@ -21,12 +21,14 @@ record ChangeTime(long earliestMillis, long stampedMillis, long latestMillis) {
      */
     ChangeTime next(long stampMillis, long sentAfterMillis, long readMillis) {
         long stamped = Math.min(stampMillis, readMillis);
-        boolean isAhead = stampMillis > readMillis + SourceTime.SENDING_MILLIS;
-        if (!isAhead && stampMillis >= Math.max(sentAfterMillis, stampedMillis) - SourceTime.SENDING_MILLIS) {
-            return new ChangeTime(stamped, stamped, stamped);
+        if (stampMillis > readMillis + SourceTime.SENDING_MILLIS) {
+            long earliest = Math.min(readMillis, Math.max(sentAfterMillis, earliestMillis));
+            return new ChangeTime(earliest, stamped, LookupTime.isBrief(earliest, readMillis) ? earliest : readMillis);
         }
-        long earliest = Math.min(readMillis, Math.max(sentAfterMillis, isAhead ? earliestMillis : stampMillis));
-        return new ChangeTime(earliest, stamped, LookupTime.isBrief(earliest, readMillis) ? earliest : readMillis);
+        // The events' clock may be as slow as this one, so a late arrival never shows that an event came first.
+        boolean isInDoubt = stampMillis < sentAfterMillis - SourceTime.LONGEST_DELIVERY.toMillis()
+                || !LookupTime.isBrief(stampMillis, stampedMillis);
+        return new ChangeTime(stamped, stamped, isInDoubt ? readMillis : stamped);
     }
 
     long millis(Reading reading) {

@@ -21,6 +21,9 @@ record LookupTime(Kind kind, long millis, long untilMillis) {
         /** Its time says nothing about the tables, as in a backfill. It sees the latest. */
         TIMELESS,
 
+        /** A change whose time is in doubt counts. */
+        BRIEFLY_BEHIND,
+
         BEHIND,
 
         /** It is behind, and an operator has said that all timestamps are right. */
@@ -41,7 +44,10 @@ record LookupTime(Kind kind, long millis, long untilMillis) {
         long stamp = source.stampMillis();
         long sentAfter = source.sentAfterMillis();
         boolean isSenders = source.stamper() == Stamper.SENDER;
-        if (byStamps && isSenders && stamp > sinceMillis && source.isStampedEarly()) {
+        if (byStamps
+                && (isSenders || source.stamper() == Stamper.HELD_UP)
+                && stamp > sinceMillis
+                && source.isStampedEarly()) {
             return at(Math.max(stamp, sentAfter - SourceTime.LONGEST_DELIVERY.toMillis()), true);
         }
         if (source.isPrompt() && isRecent) {
@@ -69,6 +75,12 @@ record LookupTime(Kind kind, long millis, long untilMillis) {
 
     boolean isLatest() {
         return kind == Kind.PROMPT || kind == Kind.TIMELESS;
+    }
+
+    LookupTime asSeenAt(long nowMillis) {
+        return kind == Kind.BEHIND && isBrief(millis, nowMillis)
+                ? new LookupTime(Kind.BRIEFLY_BEHIND, millis, untilMillis)
+                : this;
     }
 
     LookupTime notBefore(long leastMillis) {

@@ -151,9 +151,8 @@ final class PartitionChanges<K, V> {
                 offset >= start && (offset >= unsureEnd || (offset >= recorded.offset() && hasAllFrom(recorded))));
     }
 
-    /** For a cut that is whole. */
     Prefix prefixAt(Cut cut) {
-        return new Prefix(Math.min(cut.offset, end), rowsBefore(cut.offset));
+        return new Prefix(Math.min(cut.offset, end), cut.isWhole ? rowsBefore(cut.offset) : -1);
     }
 
     boolean hasChangedSince(Cut cut) {

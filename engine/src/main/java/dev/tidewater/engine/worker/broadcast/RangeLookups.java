@@ -54,7 +54,8 @@ public final class RangeLookups {
             JobClock clock,
             RangeInput input,
             @Nullable InputProgress progress,
-            Optional<BroadcastPast> inherited) {
+            Optional<BroadcastPast> inherited,
+            long createdMillis) {
         BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of()));
         this.stage = stage;
         this.stageNumber = stageNumber;
@@ -63,7 +64,7 @@ public final class RangeLookups {
         this.clock = clock;
         this.input = input;
         this.progress = progress;
-        this.tables = new RecordedTables(copies.readBy(stage), clock, inherited);
+        this.tables = new RecordedTables(copies.readBy(stage), clock, inherited, createdMillis);
         this.dueTimes = new DueTimes(copies);
         this.seen = new KeyTimes(past.reachedMillis());
         this.seenInBackfill = new KeyTimes(past.backfillMillis());
@@ -125,7 +126,8 @@ public final class RangeLookups {
                     : fromEnvelope(Envelope.sourceOf(records, index));
         }
         long stamp = records.timestamps()[index];
-        SourceTime source = new SourceTime(stamp, sentAfterMillis(), clock.lowestMillis(), Stamper.of(records));
+        SourceTime source = new SourceTime(
+                stamp, sentAfterMillis(), clock.lowestMillis(), joins.stamperOf(records, index, progress));
         long arrivedBy = stamp + earlyMillis + SourceTime.SENDING_MILLIS;
         if (earlyMillis == 0
                 || source.isPrompt()
@@ -165,7 +167,12 @@ public final class RangeLookups {
             return LookupTime.TIMELESS;
         }
         return LookupTime.of(
-                source, tables.sinceMillis(), order == JoinOrder.STAMPS, isRecent(source), clock.highestMillis());
+                        source,
+                        tables.sinceMillis(),
+                        order == JoinOrder.STAMPS,
+                        isRecent(source),
+                        clock.highestMillis())
+                .asSeenAt(clock.nowMillis());
     }
 
     /** The same for one key, which must not go back to an older table. */

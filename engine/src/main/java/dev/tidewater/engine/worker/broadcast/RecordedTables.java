@@ -12,12 +12,16 @@ final class RecordedTables {
     private final TimeOfDay clock;
     private boolean areChecked;
     private boolean hasBegun;
+    private long createdMillis;
     private long sinceMillis;
 
     /** In the order of the copies. */
     private List<Table> tables;
 
-    RecordedTables(List<TableCopy<?, ?>> copies, TimeOfDay clock, Optional<BroadcastPast> inherited) {
+    /** @param createdMillis when the job was created, if the range has read nothing since; otherwise 0 */
+    RecordedTables(
+            List<TableCopy<?, ?>> copies, TimeOfDay clock, Optional<BroadcastPast> inherited, long createdMillis) {
+        this.createdMillis = inherited.isEmpty() ? createdMillis : 0;
         List<Table> known = inherited.map(BroadcastPast::tables).orElse(List.of());
         this.copies = copies;
         this.clock = clock;
@@ -49,8 +53,12 @@ final class RecordedTables {
         }
         if (!hasBegun) {
             hasBegun = true;
-            sinceMillis = clock.nowMillis();
-            tables = copies.stream().map(copy -> copy.recordAt(sinceMillis)).toList();
+            boolean isPresent = createdMillis <= Math.max(0, sinceMillis);
+            sinceMillis = isPresent ? clock.nowMillis() : Math.min(createdMillis, clock.nowMillis());
+            createdMillis = 0;
+            tables = copies.stream()
+                    .map(copy -> copy.recordAt(sinceMillis, isPresent))
+                    .toList();
         }
         return true;
     }

@@ -133,8 +133,8 @@ final class TableCopy<K, V> {
         return !unchecked.contains(recorded);
     }
 
-    BroadcastPast.Table recordAt(long millis) {
-        return shown().history.recordAt(table.topic(), shown().topic.id(), millis);
+    BroadcastPast.Table recordAt(long millis, boolean isPresent) {
+        return shown().history.recordAt(table.topic(), shown().topic.id(), millis, isPresent);
     }
 
     BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
@@ -304,7 +304,7 @@ final class TableCopy<K, V> {
         private void end() {
             if (isShown() && unchecked.isEmpty()) {
                 // The next load may find fewer tombstones.
-                unchecked.add(recordAt(confirmedMillis));
+                unchecked.add(recordAt(confirmedMillis, true));
             }
             load = null;
         }

@@ -79,10 +79,13 @@ final class TableHistory<K, V> {
         return partitions.stream().anyMatch(PartitionChanges::endsWithTombstone);
     }
 
-    /** The latest version, as that of a time. */
-    BroadcastPast.Table recordAt(String topic, TopicId id, long millis) {
-        return new BroadcastPast.Table(
-                topic, id, millis, prefixesOf(latest()).orElseThrow(), RevivedRows.toRecord(index));
+    /** @param isPresent whether the time is now, so that every change counts */
+    BroadcastPast.Table recordAt(String topic, TopicId id, long millis, boolean isPresent) {
+        List<Prefix> prefixes = partitions.stream()
+                .map(each ->
+                        each.prefixAt(isPresent ? each.latest() : each.cutAt(millis, Reading.EARLIEST, NOTHING, false)))
+                .toList();
+        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index));
     }
 
     /** With the version of a later time, if that is another and is whole. */
@@ -95,10 +98,6 @@ final class TableHistory<K, V> {
                 later.isPresent() ? millis : recorded.atMillis(),
                 later.orElse(recorded.prefixes()),
                 RevivedRows.toRecord(index));
-    }
-
-    private List<Cut> latest() {
-        return partitions.stream().map(PartitionChanges::latest).toList();
     }
 
     List<Cut> versionAt(long millis, Reading reading, BroadcastPast.Table recorded) {

@@ -35,7 +35,14 @@ final class VersionChoice<K, V> {
         this.topic = recorded.topic();
         this.stage = stage;
         this.onRefusal = onRefusal;
-        this.earliest = history.versionAt(time.millis(), byStamps ? Reading.STAMPED : Reading.LATEST, recorded);
+        this.earliest = history.versionAt(
+                time.millis(),
+                switch (time.kind()) {
+                    case STAMPED -> Reading.STAMPED;
+                    case BEHIND -> Reading.LATEST;
+                    case BRIEFLY_BEHIND, PROMPT, TIMELESS -> Reading.EARLIEST;
+                },
+                recorded);
         this.latest = byStamps ? earliest : history.versionAt(time.untilMillis(), Reading.EARLIEST, recorded);
     }
 

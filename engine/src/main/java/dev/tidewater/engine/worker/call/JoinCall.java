@@ -89,7 +89,7 @@ final class JoinCall<K, V> {
 
     private SourceTime sourceOf(Records records, int index) {
         return range instanceof ConfirmedEnds
-                ? joins.newSource(records.timestamps()[index], Stamper.of(records), range)
+                ? joins.newSource(records.timestamps()[index], joins.stamperOf(records, index, range), range)
                 : Envelope.sourceOf(records, index);
     }
 

@@ -147,6 +147,7 @@ public final class Stages {
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
     public @Nullable RangeLookups newLookups(Checkpoint start, RangeInput input, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
+        boolean isNew = layout.graph().isEmpty() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)
                 ? new RangeLookups(
                         job.stages().get(number),
@@ -156,7 +157,8 @@ public final class Stages {
                         clock,
                         input,
                         progress,
-                        start.broadcastPast())
+                        start.broadcastPast(),
+                        isNew ? layout.createdMillis() : 0)
                 : null;
     }
 

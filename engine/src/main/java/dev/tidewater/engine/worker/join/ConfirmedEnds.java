@@ -3,9 +3,15 @@ package dev.tidewater.engine.worker.join;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.List;
@@ -17,15 +23,29 @@ import java.util.List;
  * <p>It passes a time on only once the brokers have denied, after that time, that the topic has partitions which it does not read.
  */
 public final class ConfirmedEnds implements InputProgress {
+    /** Less than the pause between two idle rounds. */
+    private static final long STALL_MILLIS = SourceTime.SENDING_MILLIS / 2;
+
     private record Source(InputQueue input, Staircase ends) {}
 
     private final List<Source> sources;
     private final ProgressClock clock;
+    private final TimeOfDay timeOfDay;
+    private final InputOutages outages;
+
+    /** When a round first found the last question open. It counts from there, so that a pause of this worker is no outage of Kafka. */
+    private long awaitedFromMillis = Long.MAX_VALUE;
+
     private int openQuestions;
     private boolean isOwed;
     private long wantedMillis = WatermarkRule.NONE;
 
-    ConfirmedEnds(List<InputQueue> inputs, ProgressClock clock) {
+    ConfirmedEnds(List<InputQueue> inputs, ProgressClock clock, TimeOfDay timeOfDay, Checkpoint start) {
+        this.timeOfDay = timeOfDay;
+        this.outages = new InputOutages(start.source().readEnds().stream()
+                .mapToInt(LeaderEpochEnd::leaderEpoch)
+                .max()
+                .orElse(Records.NO_EPOCH));
         this.sources =
                 inputs.stream().map(input -> new Source(input, new Staircase())).toList();
         this.clock = clock;
@@ -39,6 +59,10 @@ public final class ConfirmedEnds implements InputProgress {
     public void ask(Ports ports, JobTopology layout, boolean isWanted, Runnable onAnswer) {
         isOwed |= isWanted;
         InputQueue home = sources.getFirst().input();
+        awaitedFromMillis = openQuestions > 0 ? Math.min(awaitedFromMillis, clock.earliestMillis()) : Long.MAX_VALUE;
+        if (awaitedFromMillis < clock.earliestMillis() - STALL_MILLIS) {
+            outages.onTrouble(timeOfDay.nowMillis());
+        }
         if (openQuestions > 0 || home.isBlocked()) {
             return;
         }
@@ -60,6 +84,8 @@ public final class ConfirmedEnds implements InputProgress {
                 if (answer instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
                     each.ends.add(extent.end(), askedMillis);
                     onAnswer.run();
+                } else {
+                    outages.onTrouble(timeOfDay.nowMillis());
                 }
             });
         }
@@ -68,6 +94,16 @@ public final class ConfirmedEnds implements InputProgress {
     @Override
     public long deliveredMillis() {
         return Math.min(reachedMillis(), wantedMillis);
+    }
+
+    Stamper stamperOf(Records records, int index) {
+        if (records.areStampedByBroker()) {
+            return Stamper.BROKER;
+        }
+        long nowMillis = timeOfDay.nowMillis();
+        outages.onLeaderEpoch(records.leaderEpoch(), nowMillis);
+        return outages.stamperOf(new SourceTime(
+                records.timestamps()[index], clock.timeOfDayAt(reachedMillis(), timeOfDay), nowMillis, Stamper.SENDER));
     }
 
     /** The records that it has yet to process were sent after this time. */

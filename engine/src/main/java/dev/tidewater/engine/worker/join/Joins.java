@@ -5,9 +5,11 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.port.CoverageSink;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.ProgressClock;
@@ -108,6 +110,10 @@ public final class Joins {
                 : OptionalLong.of(clock.timeOfDayAt(millis, timeOfDay));
     }
 
+    public Stamper stamperOf(Records records, int index, @Nullable InputProgress range) {
+        return range instanceof ConfirmedEnds ends ? ends.stamperOf(records, index) : Stamper.OTHER;
+    }
+
     public SourceTime inTimesOfDay(SourceTime source) {
         return new SourceTime(
                 source.stampMillis(),
@@ -126,7 +132,7 @@ public final class Joins {
      *
      * @param sources the range's, with its home partition first
      */
-    public @Nullable InputProgress newProgress(List<InputQueue> sources, CoverageSink coverage) {
+    public @Nullable InputProgress newProgress(List<InputQueue> sources, Checkpoint start, CoverageSink coverage) {
         InputQueue input = sources.getFirst();
         int number = topology.stageOf(input.range().partition());
         Stage<?, ?> stage = job.stages().get(number);
@@ -134,7 +140,7 @@ public final class Joins {
             return null;
         }
         if (!stage.isInternal()) {
-            return new ConfirmedEnds(sources, clock);
+            return new ConfirmedEnds(sources, clock, timeOfDay, start);
         }
         TableLookup<?, ?> lookup = stage.tableLookup();
         if (lookup == null || KeyGroups.isCutBy(input.range().slice())) {

@@ -42,7 +42,7 @@ final class RowChoice {
      * @throws JoinOrderException if a dispute decides between different rows, and no operator has said what to go by
      */
     Optional<byte[]> choose(String stage, Supplier<byte[]> presentRow) {
-        if (rule.goesBy(JoinOrder.STAMPS)) {
+        if (rule.goesBy(JoinOrder.STAMPS) || isExplained(event.stamper())) {
             return rowWith(this::seesByStamps);
         }
         Optional<byte[]> byArrival = rowByArrival();
@@ -120,6 +120,7 @@ final class RowChoice {
         long behindMillis = event.stampMillis() - change.getKey();
         return behindMillis >= 0
                 && mayBeDisputed(row)
+                && !isExplained(row.stamper())
                 && rule.isSurelyBefore(event.readMillis(), row.sentAfterMillis())
                 && behindMillis > event.readMillis() - row.sentAfterMillis() + SourceTime.SENDING_MILLIS;
     }
@@ -138,7 +139,12 @@ final class RowChoice {
     }
 
     private boolean mayBeDisputed(EarlierRow replaced) {
-        return hasTwoOrders(replaced) && (event.stamper() == Stamper.SENDER || replaced.stamper() == Stamper.SENDER);
+        return hasTwoOrders(replaced) && (event.stamper() != Stamper.BROKER || replaced.stamper() != Stamper.BROKER);
+    }
+
+    /** What senders have kept through an outage of Kafka is a backlog, and goes by its timestamps like any other. */
+    private boolean isExplained(Stamper stamper) {
+        return stamper == Stamper.HELD_UP && !rule.goesBy(JoinOrder.ARRIVAL);
     }
 
     /** The stamp of a backfill, or of what a timer has emitted, does not claim to say when it was sent. */

@@ -408,6 +408,7 @@ public final class RangeTask implements Participant {
                 .joins()
                 .newProgress(
                         merged == null ? List.of(input) : merged.queues().toList(),
+                        start,
                         workshop.facilities().ports().witness());
         RangeInput all = merged == null ? input : merged;
         RangeLookups lookups = workshop.stages().newLookups(start, all, progress);

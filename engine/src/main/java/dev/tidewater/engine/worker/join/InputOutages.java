@@ -1,0 +1,51 @@
+package dev.tidewater.engine.worker.join;
+
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+
+/** Tells which of one range's records were held up because Kafka could not take them. All times are times of day. */
+final class InputOutages {
+    /** A producer finds the new leader, and sends what it has kept, within this long. */
+    private static final long RECOVERY_MILLIS = 10_000;
+
+    private long recoveredMillis = Long.MIN_VALUE;
+    private int leaderEpoch;
+
+    /** When it last read a record promptly, away from any outage, whose timestamp was sound, and one whose timestamp was early. */
+    private long soundMillis;
+
+    private long earlyMillis;
+
+    /** @param leaderEpoch that of the last record which the range's earlier owners have read */
+    InputOutages(int leaderEpoch) {
+        this.leaderEpoch = leaderEpoch;
+    }
+
+    void onTrouble(long nowMillis) {
+        recoveredMillis = nowMillis + RECOVERY_MILLIS;
+    }
+
+    void onLeaderEpoch(int epoch, long nowMillis) {
+        if (epoch > leaderEpoch && leaderEpoch != Records.NO_EPOCH) {
+            onTrouble(nowMillis);
+        }
+        leaderEpoch = Math.max(leaderEpoch, epoch);
+    }
+
+    /** For a record that its sender has stamped. */
+    Stamper stamperOf(SourceTime record) {
+        long stamp = record.stampMillis();
+        boolean fitsAnOutage = stamp <= Math.min(recoveredMillis, record.readMillis() + SourceTime.SENDING_MILLIS)
+                && stamp + SourceTime.LONGEST_DELIVERY.toMillis() >= record.sentAfterMillis();
+        if (fitsAnOutage) {
+            return earlyMillis > soundMillis + RECOVERY_MILLIS ? Stamper.SENDER : Stamper.HELD_UP;
+        }
+        if (record.isPrompt() && record.isStampedEarly()) {
+            earlyMillis = record.readMillis();
+        } else if (record.isPrompt()) {
+            soundMillis = record.readMillis();
+        }
+        return Stamper.SENDER;
+    }
+}
