@@ -621,5 +621,8 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TW2](bugs/bug-TW2-correction-before-its-closing-result.md). A window's correction overtook its closing result
 - [UP3](bugs/bug-UP3-mistaken-skip-ends-the-leader.md). `skip-record --dead-letter` for a stage with no dead letters ended the leader
 - [UP5](bugs/bug-UP5-group-stands-still-after-a-rejected-login.md). After a rejected login, the consumer group stood still for five minutes
+- [KN26](bugs/bug-KN26-turns-put-off-the-switch.md). Ownership did not switch at once
+- [MV6](bugs/bug-MV6-full-cache-waits-for-a-paced-copy.md). A new owner with a full cache waited for the paced copy
+- [PD2](bugs/bug-PD2-broker-restart-stops-a-join.md). An orderly restart of a broker stops a `join` until an operator answers
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).
