@@ -10,10 +10,11 @@ The autoscaler never grew such a job either (TV6), which d85756c7 shares.
 Moves that only even out the load [wait for every backlog](bug-MV3-joining-worker-is-given-a-backlog.md). Once the store was back, a worker could still park up to twice its smallest backlog. So one that outran its uploads kept a backlog for ever.
 
 ## Fix
-The limit now also falls by half of all that is uploaded. A backlog so ends within four times its own upload time, whatever the load.
-Parking nothing at all would end it sooner, but would stop processing until then.
+A worker now reports when its backlog is endless: the store has taken half as much as it began with, and new changes have replaced over three quarters of that. Moves do not wait for such a backlog. An older leader skips the field, and waits as it did.
 
-**Cost.** A worker that uses over three quarters of its link is slowed to half of it while the backlog lasts. Each worker adds up its own ranges once more a tick, whatever the job's size.
+The first attempt lowered the limit by half of each upload, so that every backlog had to end. It passed in the simulator, and failed both real cases, one of them for 700 s. A full link probably makes the store look slow, which raises the limit again.
+
+**Cost.** The ranges that move stand still until their backlog is uploaded. Each worker adds up its own ranges once more a tick, whatever the job's size.
 
 ## Test
 `HungStoreTest.aWorkerThatOutrunsItsUploadsStillEndsItsBacklogAndGetsHelp` fails without the fix. The simulated store can now limit uploads.

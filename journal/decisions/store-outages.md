@@ -14,7 +14,7 @@ Only the last was built.
 | **spill, merge the spills locally, and upload them later** | No format changes, and the store gets only the newest value of each cell. |
 
 A checkpoint lists one span for each spill, and not one for the whole outage, because a new owner holds a span in memory.
-Once the store is back, the budget shrinks to twice the backlog, so that a worker which outruns its uploads feels backpressure again. That alone [never ended such a backlog](../bugs/bug-TV2-backlog-that-never-ends.md), so the budget also falls by half of what is uploaded.
+Once the store is back, the budget shrinks to twice the backlog, so that a worker which outruns its uploads feels backpressure again. That alone [never ended such a backlog](../bugs/bug-TV2-backlog-that-never-ends.md), so moves do not wait for one.
 
 ## What it costs
 A range that changes owner during a long outage stands still until the store is back and its spans are replayed. So the job makes no moves of its own while a worker has a backlog.

@@ -35,6 +35,7 @@ import java.util.Optional;
  * @param pendingOutputs what it knows of them, and its assignment does not
  * @param scatteredOutputs the topics in which its results need not keep to its scope
  * @param keySchemas those that it writes, and that its assignment does not list
+ * @param isStoreBacklogEndless whether it makes changes about as fast as it uploads them, or faster
  * @param idleUntilWatermark if it has long had no event, the lowest watermark that a timer of its later stages waits for
  * @param settledFloors now and then, for each topic between stages
  * @param checkup each is sent once
@@ -72,6 +73,7 @@ public record Report(
         @Field(322) List<Integer> leftoverFiles,
         @Field(261) List<String> scatteredOutputs,
         @Field(320) List<KeySchema> keySchemas,
+        @Field(value = 400, optional = true) boolean isStoreBacklogEndless,
         @Field(340) Optional<Long> idleUntilWatermark,
         @Field(510) List<TopicFloors> settledFloors,
         @Field(350) Optional<Checkup> checkup) {

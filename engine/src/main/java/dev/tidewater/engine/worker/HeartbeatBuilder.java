@@ -38,6 +38,7 @@ final class HeartbeatBuilder {
     private final SavepointHandler cuts;
     private final JobIdleness idleness;
     private final StoreGuard guard;
+    private final StoreBacklog backlog;
     private final Scrubber scrubber;
     private final Supplier<Readiness> stance;
     private final Supplier<Optional<String>> diskFault;
@@ -54,6 +55,7 @@ final class HeartbeatBuilder {
             SavepointHandler cuts,
             JobIdleness idleness,
             StoreGuard guard,
+            StoreBacklog backlog,
             Scrubber scrubber,
             WorkerContext worker,
             Supplier<List<Problem>> problems) {
@@ -64,6 +66,7 @@ final class HeartbeatBuilder {
         this.cuts = cuts;
         this.idleness = idleness;
         this.guard = guard;
+        this.backlog = backlog;
         this.scrubber = scrubber;
         this.stance = worker.readiness();
         this.diskFault = worker.disk()::fault;
@@ -187,6 +190,7 @@ final class HeartbeatBuilder {
                         .distinct()
                         .filter(_ -> facilities.features().has(Feature.RECORDED_KEY_IDS))
                         .toList(),
+                backlog.isEndless(),
                 idleness.ofTerm(),
                 settledFloors,
                 checkup);

@@ -18,11 +18,14 @@ final class StoreBacklog {
 
     private long parkedBytes;
 
-    /**
-     * Once the store is back, it falls by half of all that is uploaded. So the backlog ends even if the worker outruns its uploads, as it must,
-     * since the moves that would relieve the worker wait for that.
-     */
+    /** It shrinks with the backlog once the store is back, so that a worker which outruns its uploads does not stay behind for good. */
     private long limitBytes;
+
+    /** The backlog when the store began to take it, and what that has taken since. */
+    private long firstBytes;
+
+    private long uploadedBytes;
+    private boolean isEndless;
 
     StoreBacklog(TermContext context, BooleanSupplier storeIsTroubled) {
         this.context = context;
@@ -33,16 +36,24 @@ final class StoreBacklog {
     void park(List<RangeState> open) {
         long before = parkedBytes;
         parkedBytes = parkedIn(open);
-        long uploaded = Math.max(0, before - parkedBytes);
+        firstBytes = uploadedBytes == 0 ? before : firstBytes;
+        uploadedBytes = parkedBytes == 0 ? 0 : uploadedBytes + Math.max(0, before - parkedBytes);
+        // Only an upload says anything of the link, so an outage that comes back changes no verdict.
+        if (parkedBytes < before) {
+            isEndless = uploadedBytes > firstBytes / 2 && firstBytes - parkedBytes < uploadedBytes / 4;
+        }
         boolean isAway = storeIsTroubled.getAsBoolean()
                 || open.stream().anyMatch(state -> state.upkeep().areFlushesFailing());
-        limitBytes = isAway
-                ? context.settings().storeOutageBytes()
-                : Math.min(limitBytes - Math.ceilDiv(uploaded, 2), 2 * parkedBytes);
+        limitBytes = isAway ? context.settings().storeOutageBytes() : Math.min(limitBytes, 2 * parkedBytes);
         if (takesMore()) {
             open.forEach(state -> state.upkeep().parkSpilled());
             parkedBytes = parkedIn(open);
         }
+    }
+
+    /** Whether new changes take the place of over three quarters of what is uploaded, so that the worker needs help. */
+    boolean isEndless() {
+        return isEndless;
     }
 
     private static long parkedIn(List<RangeState> open) {

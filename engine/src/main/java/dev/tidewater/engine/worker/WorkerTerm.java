@@ -210,7 +210,16 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.progressRounds = new ProgressRounds(workshop, ranges.values(), link, idleness);
         this.reads = new QueryHandler(workshop, ranges.values());
         this.reports = new HeartbeatBuilder(
-                workshop, ranges.values(), snapshots, cuts, idleness, guard, scrubber, worker, parts::problems);
+                workshop,
+                ranges.values(),
+                snapshots,
+                cuts,
+                idleness,
+                guard,
+                backlog,
+                scrubber,
+                worker,
+                parts::problems);
         this.longWaits = new LongWaitLog(workshop, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
 
         parts.onStart(link::start);

@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -51,9 +52,13 @@ final class Candidates {
         return leaving.stream().filter(term -> !state.member(term).drained()).toList();
     }
 
-    /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. */
+    /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. It cannot for a backlog that only a move would end. */
     boolean hasStoreBacklog() {
-        return active().stream().anyMatch(roster::hasStoreBacklog);
+        return active().stream()
+                .anyMatch(term -> roster.hasStoreBacklog(term)
+                        && roster.reportOf(term)
+                                .filter(Report::isStoreBacklogEndless)
+                                .isEmpty());
     }
 
     /**
