@@ -5,7 +5,7 @@
 | check | what it let pass | now |
 | --- | --- | --- |
 | The judge of exits | A SIGKILL that the check had not sent, and any worker's exit with 0 | Both break PR42, the second if a later status still has that process as active or spare. `check.sh doctor` plants both. |
-| `LEDGER` 92013 and 92059 | The job never followed a growth, since the oracle lacked the records that were sent after it | Odd seeds follow by themselves, and even ones after `follow-input`. Every such record must count once and in order. `GROWN_LEDGER` ends each seed that way. |
+| `LEDGER` 92013 and 92059 | The job never followed a growth, since the oracle lacked the records that were sent after it | Odd seeds follow by themselves, and even ones after `follow-input`. Every such record must count once. `GROWN_LEDGER` ends each seed that way. |
 | `GROWING_JOINS` 65 | Nothing. The simulated operator had trimmed by the sum of a range's offsets, and so deleted unread records | It stays as it is, and the seed passes. |
 | `JoinBacklogTest`, `JoinWaitsTest` | A first event before the first row, and sixty timings of a join that has been given no order | Both are tested again. |
 | `FeatureLevelsTest` | The rise from level 1 | It is tested, pinned and unpinned. |

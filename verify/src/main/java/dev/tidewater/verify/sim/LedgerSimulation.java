@@ -479,7 +479,7 @@ final class LedgerSimulation extends Simulation {
         return seed % 2 != 0;
     }
 
-    /** The records of keys that change their partition count once and in order, but not while the job is asking. */
+    /** The records of keys that change their partition count once, but not while the job is asking. */
     private void growInput() {
         LOG.info("the input gains a partition");
         world.coverage().reached(Situation.INPUT_GAINED_PARTITIONS);

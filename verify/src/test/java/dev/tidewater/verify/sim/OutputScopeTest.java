@@ -164,6 +164,15 @@ class OutputScopeTest extends StagedCounts {
     }
 
     @Test
+    void failoversThatComeTogetherRepeatNoResultOfAScatteredOutput() {
+        emit(3, 7);
+
+        killAtAnElection(0, 1, 2);
+
+        assertThat(resultsIn(7)).isOne();
+    }
+
+    @Test
     void theFirstResultForAnotherPartitionNeedsNeitherAControllerNorTheStore() {
         stopTheControllers();
         var _ = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);

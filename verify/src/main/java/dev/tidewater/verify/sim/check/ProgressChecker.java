@@ -75,12 +75,16 @@ public final class ProgressChecker {
         });
     }
 
+    /** State that lands is progress too, but only while no event waits. */
     private List<Object> positions() {
-        return status.get().stream()
-                .flatMap(job -> job.workers().stream())
-                .flatMap(worker -> worker.ranges().stream())
-                .<Object>map(range -> List.of(range.epoch(), range.phase(), range.offset()))
-                .toList();
+        List<Object> positions = new ArrayList<>();
+        status.get().ifPresent(job -> {
+            job.ranges().forEach(range -> positions.add(List.of(range.epoch(), range.phase(), range.offset())));
+            if (job.ranges().stream().allMatch(range -> range.lag() == 0)) {
+                positions.add(job.plan().bytesLanded());
+            }
+        });
+        return positions;
     }
 
     /** A publisher that takes over from another may have to wait until no earlier request can still arrive. */
