@@ -32,4 +32,11 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - `LEDGER` seed 92052 of 3c65c5910 does not come to rest, since one worker reports `input-misplaced` for ten minutes. The workload's strays are probably over a third of that worker's input, which would make the report right and the checker wrong.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
 - The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
-- Seeds 176, 241 and 251 of `CALM_COPIES` failed with "nothing moves" before the fix of [MV6](bug-MV6-full-cache-waits-for-a-paced-copy.md), and were not run again. That check does not count copied bytes as progress, so a copy at 5 kB/s may just take over its 30 s. Seed 47 of 232b3c151 fails in the same way, and with it `SimulationTest.aSlowCopyStallsNoRange`.
+- Seeds 176 and 241 of `CALM_COPIES` fail with no fault. Under a copy rate of a few kB/s, their moves land nothing for 30 s, though no event waits.
+- `TWINS` seed 237 of 8dbcc66b4 fails, since [PB4's guard](bug-PB4-swapped-sides-of-one-topic.md) asks about a join whose sides are different stages.
+- The leader takes one broker's word that an output has not grown, so a broker that is behind can hide a growth for as long as it is the one that is asked.
+- A confirmed `skip-record` that had yet to take effect was once missing from a savepoint.
+- `S3Store.writtenMillis` gives 0 for an answer without `Last-Modified`. That may explain one report that the store "has been exchanged for a copy", and one `NullPointerException` in `savepoint copy`.
+- A controller that has gone after a change of the graph stays in `status` as "no answer", which may hold back the feature level.
+- `Proposer.drain` plans over workers that have had SIGTERM.
+- An exception in a remedy's assessment still ends the leader if it comes in a later answer from Kafka.

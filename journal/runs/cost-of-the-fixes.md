@@ -115,3 +115,19 @@ These are shortened runs of `./tidewater bench moves`, three of each build in tu
 ## Not measured
 We have not measured the other NEXMark queries, a rescale during a backlog, two-core machines, 10 GB a worker, or what [reading each JSON value back](../bugs/bug-TK4-json-without-its-fields.md) costs a job that keeps its state in `JsonCodec`.
 A load with many more misses in a move than these is the likeliest to miss the promise.
+
+## d85756c7 against 05e6a81c5
+Old and new ran in turn on 32 quiet cores, each time with a new seed. Every answer was right. The command differs from the one above, so the two tables cannot be compared.
+
+    bench/plain-job/build "$PWD/plain-job.jar"
+    ./tidewater bench moves --jar plain-job.jar --generator com.kestrel.metering.History --workers 5 --peak 8 --partitions 40 \
+      --traffic zipf:0.5 --aged-days 0 --link 0 --steady 5s --control 8s --window 10s --tail 1s --bill 200 --set move-deadline=60s \
+      --steps shrink,control,grow --warm-up 25s --cases public --meters 500000 --history 300 --rate 60000
+
+| ms | d85756c7 | 05e6a81c5 |
+| --- | --- | --- |
+| added to p99 by a grow | 25, 17, 30 | 33, 51, 27 |
+| by a shrink | 139, 58, 63 | 173, 95, 77 |
+| steady p99 | 42, 41, 41 | 42, 41, 42 |
+
+New owners carried their shares after 0.2 to 0.4 s, against 2.5 to 3.1. The third new run had 192 broker bytes an event and the others 160, which we did not trace.

@@ -303,7 +303,9 @@ final class Leader implements RpcEndpoint.Handler {
             evict(heartbeat.address(), heartbeat.nonce());
         } else if (state.isOfFormerGraph(term) && namesDroppedRanges(heartbeat.report())) {
             assignments.resend(term);
-        } else if (heartbeat.version() <= state.version() && roster.accept(member.get(), heartbeat)) {
+        } else if (heartbeat.version() <= state.version()
+                && !isOfALaterLeader(heartbeat.report())
+                && roster.accept(member.get(), heartbeat)) {
             Report report = heartbeat.report();
             for (Checkpoint checkpoint : report.restatement().checkpoints()) {
                 if (state.findTenure(checkpoint.epoch())
@@ -335,6 +337,15 @@ final class Leader implements RpcEndpoint.Handler {
                         report.ranges().stream().map(RangeStatus::range),
                         report.restatement().checkpoints().stream().map(Checkpoint::range))
                 .anyMatch(range -> !state.layout().ids().has(range.partition()));
+    }
+
+    /** A leader that has not heard of its successor gives the same epochs to other ranges, and may have reached the same version. */
+    private boolean isOfALaterLeader(Report report) {
+        return Stream.of(report.restatement().checkpoints(), report.fallbacks(), report.released())
+                .flatMap(List::stream)
+                .anyMatch(checkpoint -> state.findTenure(checkpoint.epoch())
+                        .filter(tenure -> !tenure.range().equals(checkpoint.range()))
+                        .isPresent());
     }
 
     /** The worker exits when it is evicted, and by then what it has reported must be durable. */

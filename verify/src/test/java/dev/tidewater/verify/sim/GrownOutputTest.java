@@ -13,6 +13,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,11 +76,12 @@ class GrownOutputTest extends StagedJob {
         operator.client().remedy(new Remedy.AdoptPartitions(topic), true, _ -> {});
         serveEveryKey();
         cluster.kafka().growUnevenly(topic, 2 * partitions, 600 * SECONDS);
-        await(
-                "the growth to be found",
-                () -> operator.status()
-                        .filter(job -> job.problems().toString().contains("now has " + 2 * partitions))
-                        .isPresent());
+        // The leader asks every ten seconds, and each time has one chance in three of the broker that has not heard.
+        BooleanSupplier isFound = () -> operator.status()
+                .filter(job -> job.problems().toString().contains("now has " + 2 * partitions))
+                .isPresent();
+        world.timeline().runUntil(() -> cluster.kafka().hasToldOfGrowth(topic), 300 * SECONDS);
+        await("the growth to be found", isFound);
         world.timeline().runFor(2 * SECONDS);
         List<Partition> written = new ArrayList<>();
         cluster.kafka().observe((partition, _, _) -> written.add(partition));
