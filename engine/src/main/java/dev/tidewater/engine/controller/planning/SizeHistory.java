@@ -86,6 +86,7 @@ final class SizeHistory {
     private long sizedMillis() {
         long logged = state.plan().sizedMillis();
         if (!isSizedInTheFuture()) {
+            doubtedMillis = 0;
             return logged;
         }
         doubtedSinceMillis = logged == doubtedMillis ? Math.min(doubtedSinceMillis, nowMillis()) : nowMillis();
