@@ -1,6 +1,6 @@
 # BT2. Events can meet a broadcast table whose topic has been created again and is not yet filled
 
-**Fixed.** Every worker waits until a broadcast topic that was created again has stopped growing, and has as many rows as before or ends with a tombstone.
+**Fixed.** Every worker waits until a broadcast topic that was created again has stopped growing or grows only slowly, and has as many rows as before or ends with a tombstone.
 
 Found in an outside reading of d85756c7, where every worker took the empty table at once.
 

@@ -328,6 +328,62 @@ class BroadcastKeysTest extends StagedCounts {
         assertThat(askAfterCompactionAndARestart()).hasSize(5);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTableThatWasFilledAgainIsShownThoughItKeepsGainingKeys(boolean hasFewerRows) {
+        IntStream.range(0, hasFewerRows ? 500 : 0).forEach(key -> write(0, "1gone" + key, "1any"));
+        pass(10);
+        cluster.kafka().recreate(TABLE, 1);
+        write(0, "1promo", "1third");
+        send("promo", "event");
+
+        gainKeys("1new", 1);
+        if (hasFewerRows) {
+            assertThat(counts()).containsExactly(4L);
+            write(0, "1absent", null);
+            gainKeys("1newer", 1);
+        }
+
+        assertThat(counts()).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void aLongFillingIsAwaitedBeyondTheRowsThatTheTableHad() {
+        cluster.kafka().recreate(TABLE, 1);
+        send("promo", "event");
+
+        gainKeys("1new", 50);
+        write(0, "1promo", "1third");
+
+        assertThat(ask()).containsExactly(4L, 5L, 5L);
+    }
+
+    @Test
+    void aBacklogSeesTheRowsOfItsTimeAfterALoadInSeveralPasses() {
+        List<String> keys = IntStream.range(0, 20).mapToObj(key -> "k" + key).toList();
+        cluster.kafka().grow(TABLE, 2);
+        keys.forEach(key -> write(0, "1" + key, "1half"));
+        IntStream.range(0, 70).forEach(key -> write(key % 2, LARGE + key, null));
+        pass(20);
+        cluster.workers().forEach(worker -> worker.kill());
+        keys.forEach(key -> send(key, "event"));
+        pass(3);
+        keys.forEach(key -> write(0, "1" + key, "1quarter"));
+
+        cluster.workers().forEach(cluster::boot);
+        pass(30);
+
+        assertThat(counts()).hasSize(21).containsOnly(4L);
+    }
+
+    private void gainKeys(String prefix, int perSecond) {
+        for (int second = 0; second < 40; second++) {
+            IntStream.range(second * perSecond, (second + 1) * perSecond)
+                    .forEach(key -> write(0, prefix + key, "1any"));
+            pass(1);
+        }
+    }
+
     private List<Long> askAfterCompactionAndARestart() {
         write(0, "1other", "1any");
         pass(1);

@@ -3,7 +3,6 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
-import dev.tidewater.engine.worker.broadcast.PartitionChanges.Cut;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,13 +13,14 @@ final class DecodedRows<K, V> {
     private final BroadcastTable<K, V> table;
     private final TableHistory<K, V> history;
     private final RowIndex<K, V> index;
+    private final ReplacedValues<K, V> replaced = new ReplacedValues<>();
     private List<Map.Entry<K, V>> entries = List.of();
     private long changesInEntries;
 
-    /** The entries that were last listed for a call that is behind, and the whole versions that have them. */
+    /** The entries that were last listed for a call that is behind, and their rows. */
     private List<Map.Entry<K, V>> earlierEntries = List.of();
 
-    private List<List<Cut>> listedVersions = List.of();
+    private List<Row<K, V>> earlierRows = List.of();
 
     DecodedRows(BroadcastTable<K, V> table, TableHistory<K, V> history) {
         this.table = table;
@@ -59,10 +59,11 @@ final class DecodedRows<K, V> {
 
             @Override
             public List<Map.Entry<K, V>> entries() {
-                if (!choice.isWhole() || !choice.versions().equals(listedVersions)) {
-                    earlierEntries = decode(choice.rows(), onRefusal);
-                    listedVersions = choice.versions();
+                List<Row<K, V>> rows = choice.rows();
+                if (!rows.equals(earlierRows)) {
+                    earlierEntries = decode(rows, onRefusal);
                 }
+                earlierRows = rows;
                 return earlierEntries;
             }
         };
@@ -83,7 +84,7 @@ final class DecodedRows<K, V> {
 
     private Optional<V> valueOf(Row<K, V> row, Consumer<RuntimeException> onRefusal) {
         try {
-            return row.value();
+            return row.isReplaced() ? replaced.valueOf(row, index.rowBytes()) : row.value();
         } catch (RuntimeException e) {
             throw refuse(row, e, onRefusal);
         }

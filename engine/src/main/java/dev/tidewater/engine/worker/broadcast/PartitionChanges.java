@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,6 +39,12 @@ final class PartitionChanges<K, V> {
     /** @param sureUntilMillis after this time the key may have had another record than the replaced one, which compaction has removed */
     private record Change<K, V>(
             Row<K, V> row, @Nullable Row<K, V> replaced, ChangeTime time, long sureUntilMillis, int rowsBefore) {
+        Change {
+            if (replaced != null) {
+                replaced.onReplaced();
+            }
+        }
+
         Place place() {
             return new Place(row.identity(), row.offset);
         }
@@ -60,6 +67,7 @@ final class PartitionChanges<K, V> {
     private int rows;
     private long bytes;
     private long droppedTombstoneMillis;
+    private OptionalLong latestMillisAtStart = OptionalLong.empty();
 
     /** No change from here on is unsure of what it replaced. */
     private long unsureEnd;
@@ -70,6 +78,7 @@ final class PartitionChanges<K, V> {
     private long confirmedMillis;
     private long gapEnd;
     private boolean endsWithTombstone;
+    private long idleTombstones;
 
     PartitionChanges() {
         Stream.of(Reading.values()).forEach(reading -> byTime.put(reading, new ArrayList<>()));
@@ -91,7 +100,7 @@ final class PartitionChanges<K, V> {
                                 row.identity(), byKey.lowerEntry(new Place(row.identity(), row.offset)))
                         .map(Change::row))
                 .orElse(null);
-        boolean isUnsure = gapEnd > confirmedEnd && (replaced == null || replaced.offset < confirmedEnd);
+        boolean isUnsure = isUnsureOf(replaced);
         lastTime = lastTime.next(row.timestampMillis, confirmedMillis, readMillis);
         Change<K, V> change = new Change<>(row, replaced, lastTime, isUnsure ? confirmedMillis : Long.MAX_VALUE, rows);
         inOrder.add(change);
@@ -104,6 +113,7 @@ final class PartitionChanges<K, V> {
         });
         rows += countOf(row) - countOf(replaced);
         endsWithTombstone = row.isTombstone() || (endsWithTombstone && countOf(replaced) > 0);
+        idleTombstones += row.isTombstone() && countOf(replaced) == 0 ? 1 : 0;
         bytes += change.bytes();
         end = row.offset + 1;
         unsureEnd = isUnsure ? end : unsureEnd;
@@ -118,6 +128,10 @@ final class PartitionChanges<K, V> {
         return endsWithTombstone;
     }
 
+    long idleTombstones() {
+        return idleTombstones;
+    }
+
     long latestMillis() {
         return lastTime.latestMillis();
     }
@@ -127,10 +141,34 @@ final class PartitionChanges<K, V> {
         drop(Math.ceilDiv(inOrder.size(), 8));
     }
 
-    /** For a load in several passes, in which the index did not have what each record replaced. */
-    void beginAgain(int presentRows) {
+    void dropAll() {
         drop(inOrder.size());
+    }
+
+    /** A later pass has come by a record again. The index may have had no room for it when the key's next record came. */
+    void onRepeat(Row<K, V> row) {
+        ofKey(row.identity(), byKey.higherEntry(new Place(row.identity(), row.offset)))
+                .filter(next -> next.replaced == null || next.replaced.offset < row.offset)
+                .ifPresent(next -> amend(new Change<>(next.row, row, next.time, Long.MAX_VALUE, next.rowsBefore)));
+    }
+
+    /** Compaction may have taken what a later pass was to find. */
+    void onGapInLaterPass(long untilOffset) {
+        gapEnd = Math.max(gapEnd, untilOffset);
+    }
+
+    /** Only after a load's last pass is it known what each record replaced. */
+    void endPasses(int presentRows) {
         rows = presentRows;
+        unsureEnd = 0;
+        int rowsBefore = presentRows;
+        for (Change<K, V> change : List.copyOf(inOrder).reversed()) {
+            boolean isUnsure = isUnsureOf(change.replaced);
+            rowsBefore -= countOf(change.row) - countOf(change.replaced);
+            amend(new Change<>(
+                    change.row, change.replaced, change.time, isUnsure ? confirmedMillis : Long.MAX_VALUE, rowsBefore));
+            unsureEnd = Math.max(unsureEnd, isUnsure ? change.row.offset + 1 : 0);
+        }
     }
 
     Cut latest() {
@@ -160,11 +198,17 @@ final class PartitionChanges<K, V> {
     }
 
     Stream<Identity> keys() {
-        return Stream.iterate(
-                        byKey.isEmpty() ? null : byKey.firstKey(),
-                        Objects::nonNull,
-                        place -> byKey.higherKey(new Place(place.key, Long.MAX_VALUE)))
-                .map(Place::key);
+        return keysBetween(0, inOrder.size());
+    }
+
+    /** The key of each change between two results of {@link #countBefore}. */
+    Stream<Identity> keysBetween(int count, int otherCount) {
+        return inOrder.subList(Math.min(count, otherCount), Math.max(count, otherCount)).stream()
+                .map(change -> change.row.identity());
+    }
+
+    int countBefore(long offset) {
+        return countWhile(inOrder, change -> change.row.offset < offset);
     }
 
     /**
@@ -184,9 +228,38 @@ final class PartitionChanges<K, V> {
         return row;
     }
 
-    /** Whether a key that it knows nothing of may have had a row at a cut. */
-    boolean mayLackKeysAt(Cut cut, long millis) {
-        return cut.offset < start && droppedTombstoneMillis > millis;
+    /** Whether {@link #find} may be wrong for any key. */
+    boolean mayLackRowsAt(Cut cut, long millis, Stream<Row<K, V>> present) {
+        if (cut.isWhole) {
+            return false;
+        }
+        if (cut.offset < start && latestMillisAtStart(present) > millis) {
+            return true;
+        }
+        return inOrder.subList(countBefore(Math.min(cut.offset, unsureEnd)), countBefore(unsureEnd)).stream()
+                .anyMatch(change -> change.sureUntilMillis < millis
+                        && (change.replaced == null || change.replaced.offset < Math.max(start, cut.offset)));
+    }
+
+    private long latestMillisAtStart(Stream<Row<K, V>> present) {
+        if (latestMillisAtStart.isEmpty()) {
+            latestMillisAtStart = OptionalLong.of(
+                    Stream.concat(present, inOrder.stream().flatMap(change -> Stream.ofNullable(change.replaced)))
+                            .filter(row -> row.offset < start)
+                            .mapToLong(row -> row.timestampMillis)
+                            .reduce(droppedTombstoneMillis, Math::max));
+        }
+        return latestMillisAtStart.getAsLong();
+    }
+
+    private boolean isUnsureOf(@Nullable Row<K, V> replaced) {
+        return gapEnd > confirmedEnd && (replaced == null || replaced.offset < confirmedEnd);
+    }
+
+    private void amend(Change<K, V> change) {
+        Change<K, V> before = inOrder.set(countBefore(change.row.offset), change);
+        byKey.put(change.place(), change);
+        bytes += change.bytes() - before.bytes();
     }
 
     private boolean hasAllFrom(Prefix recorded) {
@@ -194,7 +267,7 @@ final class PartitionChanges<K, V> {
     }
 
     private int rowsBefore(long offset) {
-        int before = countWhile(inOrder, change -> change.row.offset < offset);
+        int before = countBefore(offset);
         return before == inOrder.size() ? rows : inOrder.get(before).rowsBefore;
     }
 
@@ -209,6 +282,7 @@ final class PartitionChanges<K, V> {
             }
         }
         dropped.clear();
+        latestMillisAtStart = OptionalLong.empty();
         byTime.values().forEach(steps -> steps.removeIf(change -> change.row.offset < start - 1));
     }
 
@@ -217,12 +291,12 @@ final class PartitionChanges<K, V> {
     }
 
     /** Those that pass the test must come first. */
-    private int countWhile(List<Change<K, V>> changes, Predicate<Change<K, V>> test) {
+    static <T> int countWhile(List<T> items, Predicate<T> test) {
         int low = 0;
-        int high = changes.size();
+        int high = items.size();
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (test.test(changes.get(middle))) {
+            if (test.test(items.get(middle))) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -72,6 +72,7 @@ final class Row<K, V> {
     private @Nullable K key;
     private @Nullable Throwable keyFailure;
     private @Nullable V value;
+    private boolean isReplaced;
 
     /** @param index of a record that has a whole key */
     Row(BroadcastTable<K, V> table, int partition, Records records, int index) {
@@ -167,10 +168,22 @@ final class Row<K, V> {
         if (isOversized) {
             throw new BadRecordException("it is too large");
         }
-        if (value == null && valueBytes != null) {
-            value = table.valueCodec().decodeInput(valueBytes, 0, valueBytes.length);
+        if (value != null || valueBytes == null) {
+            return Optional.ofNullable(value);
         }
-        return Optional.ofNullable(value);
+        V decoded = table.valueCodec().decodeInput(valueBytes, 0, valueBytes.length);
+        value = isReplaced ? null : decoded;
+        return Optional.ofNullable(decoded);
+    }
+
+    /** From now on it keeps no decoded value, which can take many times its {@link #bytes}. */
+    void onReplaced() {
+        isReplaced = true;
+        value = null;
+    }
+
+    boolean isReplaced() {
+        return isReplaced;
     }
 
     long bytes() {

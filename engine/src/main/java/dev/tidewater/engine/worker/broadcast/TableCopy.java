@@ -256,8 +256,11 @@ final class TableCopy<K, V> {
         @Override
         public void onRow(Row<K, V> row) {
             boolean isRepeat = row.offset < passedOffsets[row.partition];
-            if (!isRepeat) {
-                history.add(revived.include(row) ? row.lostTombstone() : row, clock.highestMillis());
+            Row<K, V> change = revived.include(row) ? row.lostTombstone() : row;
+            if (isRepeat) {
+                history.addAgain(change);
+            } else {
+                history.add(change, clock.highestMillis());
             }
             apply(row, isRepeat);
             if (revived.include(row) && isCurrent()) {
@@ -358,7 +361,11 @@ final class TableCopy<K, V> {
             } else {
                 revived.objectionTo(index, unchecked, readers.stream().anyMatch(TableReader::hasMetGaps))
                         .or(() -> refill.objectionTo(
-                                topic.id(), unchecked, index.rowCount(), history.endsWithTombstone()))
+                                topic.id(),
+                                unchecked,
+                                index.rowCount(),
+                                history.endsWithTombstone(),
+                                history.idleTombstones()))
                         .or(this::strandedRow)
                         .ifPresentOrElse(this::awaitMending, () -> publish(offsets));
             }

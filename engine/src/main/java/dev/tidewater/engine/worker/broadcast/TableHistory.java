@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The recent <em>versions</em> of a {@link RowIndex}. A version is a prefix of each of the topic's partitions. */
 final class TableHistory<K, V> {
@@ -22,10 +21,12 @@ final class TableHistory<K, V> {
 
     private final RowIndex<K, V> index;
     private final List<PartitionChanges<K, V>> partitions = new ArrayList<>();
+    private final Listings<K, V> listings;
     private boolean hasTakenPasses;
 
     TableHistory(RowIndex<K, V> index) {
         this.index = index;
+        this.listings = new Listings<>(index, partitions);
     }
 
     RowIndex<K, V> index() {
@@ -35,20 +36,38 @@ final class TableHistory<K, V> {
     void growTo(int count) {
         while (partitions.size() < count) {
             partitions.add(new PartitionChanges<>());
+            listings.clear();
         }
     }
 
     /** Comes before the index takes the record. */
     void add(Row<K, V> row, long readMillis) {
         partitions.get(row.partition).add(row, index.findIn(row.partition, row.identity()), readMillis);
+        makeRoom();
+    }
+
+    /** Takes a record that it has had before. */
+    void addAgain(Row<K, V> row) {
+        if (hasTakenPasses) {
+            partitions.get(row.partition).onRepeat(row);
+            makeRoom();
+        }
+    }
+
+    private void makeRoom() {
         while (partitions.stream().mapToLong(PartitionChanges::bytes).sum() > MAX_BYTES) {
             Collections.max(partitions, Comparator.comparingLong(PartitionChanges::bytes))
                     .dropOldest();
+            listings.clear();
         }
     }
 
     void onGap(int partition, long untilOffset) {
-        partitions.get(partition).onGap(untilOffset);
+        if (hasTakenPasses) {
+            partitions.get(partition).onGapInLaterPass(untilOffset);
+        } else {
+            partitions.get(partition).onGap(untilOffset);
+        }
     }
 
     void onAnotherPass() {
@@ -57,9 +76,16 @@ final class TableHistory<K, V> {
 
     /** Says that the index is whole at these offsets, which are at or beyond the ends that were asked for at a time. */
     void onConfirmed(long[] offsets, long askedMillis) {
+        if (hasTakenPasses
+                && index.lingering()
+                        .rows()
+                        .anyMatch(row -> index.find(row.identity()).isEmpty())) {
+            // The index has forgotten a row that another partition deleted, and no change has it either.
+            partitions.forEach(PartitionChanges::dropAll);
+        }
         IntStream.range(0, offsets.length).forEach(i -> {
             if (hasTakenPasses) {
-                partitions.get(i).beginAgain(index.rowCountIn(i));
+                partitions.get(i).endPasses(index.rowCountIn(i));
             }
             partitions.get(i).onConfirmed(offsets[i], askedMillis);
         });
@@ -77,6 +103,11 @@ final class TableHistory<K, V> {
 
     boolean endsWithTombstone() {
         return partitions.stream().anyMatch(PartitionChanges::endsWithTombstone);
+    }
+
+    /** How many tombstones have deleted nothing. */
+    long idleTombstones() {
+        return partitions.stream().mapToLong(PartitionChanges::idleTombstones).sum();
     }
 
     /** @param isPresent whether the time is now, so that every change counts */
@@ -146,14 +177,14 @@ final class TableHistory<K, V> {
         return winner;
     }
 
-    Stream<Row<K, V>> rows(List<Cut> version, long millis, Runnable onLost) {
-        if (IntStream.range(0, version.size()).anyMatch(i -> partitions.get(i).mayLackKeysAt(version.get(i), millis))) {
+    /** In key order, and without those whose keys cannot be read. */
+    List<Row<K, V>> rows(List<Cut> version, long millis, Runnable onLost) {
+        if (IntStream.range(0, version.size())
+                .anyMatch(i -> partitions
+                        .get(i)
+                        .mayLackRowsAt(version.get(i), millis, index.keys().flatMap(key -> key.lastIn(i).stream())))) {
             onLost.run();
         }
-        return Stream.concat(
-                        index.rows().map(Row::identity), partitions.stream().flatMap(PartitionChanges::keys))
-                .distinct()
-                .flatMap(key -> find(key, version, millis, onLost).stream())
-                .filter(row -> !row.isTombstone());
+        return listings.of(version, key -> find(key, version, millis, onLost));
     }
 }

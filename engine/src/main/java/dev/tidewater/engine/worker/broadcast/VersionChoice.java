@@ -46,14 +46,6 @@ final class VersionChoice<K, V> {
         this.latest = byStamps ? earliest : history.versionAt(time.untilMillis(), Reading.EARLIEST, recorded);
     }
 
-    List<List<Cut>> versions() {
-        return List.of(earliest, latest);
-    }
-
-    boolean isWhole() {
-        return earliest.stream().allMatch(Cut::isWhole);
-    }
-
     Optional<Row<K, V>> find(Row.Identity key) {
         List<Row<K, V>> found = agreed((version, millis) -> history.find(key, version, millis, this::onLost)
                 .filter(row -> !row.isTombstone())
@@ -63,7 +55,7 @@ final class VersionChoice<K, V> {
     }
 
     List<Row<K, V>> rows() {
-        return agreed((version, millis) -> Row.inKeyOrder(history.rows(version, millis, this::onLost)));
+        return agreed((version, millis) -> history.rows(version, millis, this::onLost));
     }
 
     private List<Row<K, V>> agreed(BiFunction<List<Cut>, Long, List<Row<K, V>>> look) {
