@@ -64,6 +64,7 @@ final class LedgerSimulation extends Simulation {
         MAINTENANCE,
         PARTS,
         SLOW_COPIES,
+        CALM_COPIES,
         WORKING_SETS
     }
 
@@ -114,6 +115,10 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.PARTS);
     }
 
+    static LedgerSimulation ofCalmCopies(long seed) {
+        return new LedgerSimulation(seed, Story.CALM_COPIES);
+    }
+
     static LedgerSimulation ofSlowCopies(long seed) {
         return new LedgerSimulation(seed, Story.SLOW_COPIES);
     }
@@ -133,6 +138,7 @@ final class LedgerSimulation extends Simulation {
                 switch (story) {
                     case WORKING_SETS -> Scenario::drawWithWorkingSets;
                     case SLOW_COPIES -> Scenario::drawWithSlowCopies;
+                    case CALM_COPIES -> dice -> Scenario.drawWithSlowCopies(dice, /* oddsOfNoFault= */ 1);
                     default -> Scenario::draw;
                 });
         this.story = story;
@@ -165,7 +171,7 @@ final class LedgerSimulation extends Simulation {
             case OUTPUTS, OUTPUT_IDS -> playOnlyOutputs();
             case MAINTENANCE -> playOnlyMaintenance();
             case PARTS -> playInParts();
-            case SLOW_COPIES -> playOnlyAStorm();
+            case SLOW_COPIES, CALM_COPIES -> playOnlyAStorm();
             case STALLS -> playOnlyStalls();
             case WORKING_SETS -> playOnlyFailovers();
         }
@@ -473,7 +479,7 @@ final class LedgerSimulation extends Simulation {
         return seed % 2 != 0;
     }
 
-    /** The records of keys that change their partition count once and in order, but not while the job is asking. */
+    /** The records of keys that change their partition count once, but not while the job is asking. */
     private void growInput() {
         LOG.info("the input gains a partition");
         world.coverage().reached(Situation.INPUT_GAINED_PARTITIONS);
