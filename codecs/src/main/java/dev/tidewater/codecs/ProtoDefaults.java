@@ -7,6 +7,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.TextFormat;
 import dev.tidewater.codecs.ProtoMessages.Declared;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 
 /** What a Protobuf field means when a record leaves it out. */
 final class ProtoDefaults {
@@ -31,7 +32,9 @@ final class ProtoDefaults {
         String read = own.toProto().getDefaultValue();
         return switch (own.getJavaType()) {
             case MESSAGE -> false;
-            case STRING, BYTE_STRING -> !meant.equals(read) && !unescaped(meant).equals(unescaped(read));
+            case STRING, BYTE_STRING -> !bytesOf(theirs).equals(bytesOf(own.toProto()));
+            case FLOAT -> !own.getDefaultValue().equals((float) doubleOf(number)) && !number.equals(numberOf(read));
+            case DOUBLE -> !own.getDefaultValue().equals(doubleOf(number)) && !number.equals(numberOf(read));
             case ENUM -> {
                 EnumValueDescriptor constant = (EnumValueDescriptor) own.getDefaultValue();
                 yield !meant.equals(constant.getName()) && !number.equals(Integer.toString(constant.getNumber()));
@@ -48,7 +51,7 @@ final class ProtoDefaults {
                 case "true" -> "1";
                 default ->
                     text.matches("-?0([xX]\\p{XDigit}+|\\d+)")
-                            ? Long.decode(text).toString()
+                            ? new BigInteger(text.replaceFirst("[xX]", ""), text.matches("-?\\d+") ? 8 : 16).toString()
                             : new BigDecimal(text).stripTrailingZeros().toPlainString();
             };
         } catch (NumberFormatException e) {
@@ -56,7 +59,22 @@ final class ProtoDefaults {
         }
     }
 
-    private static ByteString unescaped(String text) {
+    private static double doubleOf(String number) {
+        try {
+            return Double.parseDouble(number.replace("inf", "Infinity"));
+        } catch (NumberFormatException e) {
+            return Double.NaN;
+        }
+    }
+
+    /** A descriptor escapes the default of bytes, but not that of a string. */
+    private static ByteString bytesOf(FieldDescriptorProto field) {
+        return field.getType() == FieldDescriptorProto.Type.TYPE_BYTES
+                ? unescaped(field.getDefaultValue())
+                : field.getDefaultValueBytes();
+    }
+
+    static ByteString unescaped(String text) {
         try {
             return TextFormat.unescapeBytes(text);
         } catch (TextFormat.InvalidEscapeSequenceException e) {

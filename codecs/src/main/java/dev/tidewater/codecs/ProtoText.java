@@ -1,10 +1,12 @@
 package dev.tidewater.codecs;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -26,7 +28,7 @@ final class ProtoText {
     private static final Pattern MAP = Pattern.compile("map < (?<key>\\w+) , (?<type>\\S+) > (?<name>\\w+)" + NUMBER);
     private static final Pattern CONSTANT = Pattern.compile("(?<name>\\w+) = (?<number>(- )?\\d\\w*)( \\[.*)?");
     private static final Pattern DEFAULT =
-            Pattern.compile("[\\[,] default = (?:(?<quote>[\"'])(?<text>.*?)\\k<quote>|(?<word>.*?)) [,\\]]");
+            Pattern.compile("[\\[,] default = (?:(?<text>(?<quote>[\"']).*?\\k<quote>)|(?<word>.*?)) [,\\]]");
     private static final Pattern SCALAR = Pattern.compile("([su]?int|s?fixed)(32|64)|double|float|bool|string|bytes");
 
     private final FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder();
@@ -123,7 +125,7 @@ final class ProtoText {
             if (given.find()) {
                 added.setDefaultValue(
                         given.group("text") != null
-                                ? given.group("text")
+                                ? defaultOf(given.group("text"), added.getType())
                                 : given.group("word").replace(" ", ""));
             }
             message.addField(added);
@@ -141,6 +143,15 @@ final class ProtoText {
         } else if (statement.startsWith("package ")) {
             file.setPackage(statement.substring("package ".length()));
         }
+    }
+
+    /** Adjacent literals are one, which is spelt as {@code protoc} would in a descriptor. */
+    private static String defaultOf(String literals, FieldDescriptorProto.Type type) {
+        ByteString value = TOKEN.matcher(literals)
+                .results()
+                .map(literal -> ProtoDefaults.unescaped(literal.group().replaceAll("^.|.$", "")))
+                .reduce(ByteString.EMPTY, ByteString::concat);
+        return type == FieldDescriptorProto.Type.TYPE_BYTES ? TextFormat.escapeBytes(value) : value.toStringUtf8();
     }
 
     private static FieldDescriptorProto.Builder fieldOf(Matcher declared, String type) {

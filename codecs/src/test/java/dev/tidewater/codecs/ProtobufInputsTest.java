@@ -10,8 +10,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto.ReservedRange;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileOptions;
+import com.google.protobuf.Descriptors.DescriptorValidationException;
+import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.Duration;
+import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
@@ -19,6 +23,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.codecs.ProtobufCodec.UnknownKeyFields;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,6 +128,41 @@ class ProtobufInputsTest {
 
         assertWaits(options, framed(implicit, "00"), "another default");
         assertThat(read(options, framed(optional, "00")).hasCcEnableArenas()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TYPE_FLOAT  | 3.14159274           | 3.14159265         | 3.1415
+            TYPE_FLOAT  | 3.40282347e+38       | 3.4028235e38       | inf
+            TYPE_DOUBLE | 3.1415926535897931   | 3.141592653589793  | 3.14159265
+            TYPE_UINT64 | 18446744073709551615 | 0xFFFFFFFFFFFFFFFF | 0xFFFFFFFFFFFFFFFE
+            TYPE_SINT32 | -8                   | -010               | 010
+            TYPE_STRING | C:\\temp             | "C:\\\\temp"       | "C:\\temp"
+            TYPE_STRING | ab                   | "a" "b"            | "a b"
+            TYPE_BYTES  | \\000\\377           | "\\x00" "\\xff"    | "\\xff"
+            """)
+    void defaultsAreComparedAsValuesOfTheirType(
+            FieldDescriptorProto.Type type, String compiled, String same, String other)
+            throws DescriptorValidationException {
+        FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder().setName("m.proto");
+        file.addMessageTypeBuilder()
+                .setName("M")
+                .addFieldBuilder()
+                .setName("v")
+                .setNumber(1)
+                .setType(type)
+                .setDefaultValue(compiled);
+        DynamicMessage empty = DynamicMessage.getDefaultInstance(
+                FileDescriptor.buildFrom(file.build(), new FileDescriptor[0]).findMessageTypeByName("M"));
+        Codec<DynamicMessage> messages =
+                ProtobufCodec.of(empty.getParserForType()).in(registry);
+        String schema = "message M { optional %s v = 1 [default = %s]; }";
+        String keyword = type.name().substring("TYPE_".length()).toLowerCase(Locale.ROOT);
+        int alike = registry.register("s", PROTOBUF, schema.formatted(keyword, same));
+        int unlike = registry.register("s", PROTOBUF, schema.formatted(keyword, other));
+
+        assertThat(read(messages, framed(alike, "00"))).isEqualTo(empty);
+        assertWaits(messages, framed(unlike, "00"), "another default");
     }
 
     @Test
