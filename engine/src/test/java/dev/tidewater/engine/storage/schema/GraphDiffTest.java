@@ -15,6 +15,7 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +80,21 @@ class GraphDiffTest {
                                     .predecessorOf("new"))
                             .isEmpty();
                 });
+    }
+
+    @Test
+    void aTopicIsReadAgainForAnOutputThatItsDroppedStageNeverWrote() {
+        Job orders = reading("orders").writing(OUT).process((_, _, _) -> {});
+        Output<String, String> totals = Output.upserts("old", Codecs.STRING, Codecs.STRING);
+        Job running = orders.then(reading("in").writing(totals).process((_, _, _) -> {}));
+        Job next = orders.then(reading("in").named("new").writing(OUT).process((_, _, _) -> {}));
+
+        var floor = diff(running, next, Map.of("new", StartKind.FIXED))
+                .replacements()
+                .predecessorOf("new");
+
+        KnownBug.expectFailure(
+                "KV6", "Expecting an empty Optional", () -> assertThat(floor).isEmpty());
     }
 
     @Test
