@@ -24,10 +24,16 @@ public interface RemoteSchemaCodec<T> extends Codec<T> {
     }
 
     /**
-     * Tells the codec of an output's keys which ids the job has written them with, oldest first. It is to write the first whose
-     * schema has its key. This comes before {@link #requireOutputSchema}, and has no effect once that has returned.
+     * Tells the codec of an output's keys which ids the job has written them with under its {@link #outputSubject}, oldest first.
+     * It is to write that of its own schema if that is among them, or else the first whose schema has its key.
+     * This comes before {@link #requireOutputSchema}, and has no effect once that has returned.
      */
     default void onPublishedWith(List<Integer> schemaIds) {}
+
+    /** The name under which the job records {@link #outputSchemaId}. It tells the key types of one topic apart. */
+    default String outputSubject() {
+        return "";
+    }
 
     /** The id that {@link #encodeOutput} writes, for the job to record. It is asked only after {@link #requireOutputSchema} has returned. */
     default OptionalInt outputSchemaId() {

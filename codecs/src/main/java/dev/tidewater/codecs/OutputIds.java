@@ -28,6 +28,12 @@ enum OutputIds {
      */
     byte[] prefixOf(List<Integer> publishedIds, RegistryFormat<?> format, String subject, SchemaRegistry registry)
             throws IOException {
+        if (!publishedIds.isEmpty() && registry.has(subject, format.schema())) {
+            int own = registry.idOf(subject, format.schema());
+            if (publishedIds.contains(own)) {
+                return RegistryFraming.concat(RegistryFraming.headerOf(own), format.path());
+            }
+        }
         for (int id : publishedIds) {
             Optional<byte[]> path = publishedPath(id, format, subject, registry);
             if (path.isPresent()) {
@@ -40,9 +46,6 @@ enum OutputIds {
     /** The job's own schemas come first, since it may lack the right to read a schema by its id. */
     private static Optional<byte[]> publishedPath(
             int id, RegistryFormat<?> format, String subject, SchemaRegistry registry) throws IOException {
-        if (registry.has(subject, format.schema()) && registry.idOf(subject, format.schema()) == id) {
-            return Optional.of(format.path());
-        }
         SchemaText essence = format.essence();
         if (registry.has(subject, essence) && registry.idOf(subject, essence) == id) {
             return format.pathIn(essence);

@@ -19,12 +19,18 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     /** Garbage may show a new id in every record. */
     private static final int MOST_UNANSWERED = 1024;
 
-    /** Declarations are compared by their codecs, so each is made once. */
-    private record Variant(Codec<?> stored, @Nullable String subject, boolean isChosen, OutputIds ids) {}
+    /** Declarations are compared by their codecs, so each is made once. Topics that share a subject may each have another id. */
+    private record Variant(
+            Codec<?> stored,
+            @Nullable String topic,
+            @Nullable String subject,
+            boolean isChosen,
+            OutputIds ids) {}
 
     private final Codec<T> stored;
     private final RegistryFormat<T> format;
     private final SchemaRegistry registry;
+    private final @Nullable String topic;
     private final @Nullable String subject;
     private final boolean isSubjectChosen;
     private final OutputIds ids;
@@ -44,24 +50,27 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.stored = stored;
         this.format = format;
         this.registry = registry;
+        this.topic = null;
         this.subject = null;
         this.isSubjectChosen = false;
         this.ids = OutputIds.OF_THE_SCHEMA;
         this.header = null;
         this.readers = new ConcurrentHashMap<>();
         this.variants = new ConcurrentHashMap<>();
-        variants.put(new Variant(stored, null, false, ids), this);
+        variants.put(new Variant(stored, null, null, false, ids), this);
     }
 
     private SchemaRegistryCodec(
             SchemaRegistryCodec<T> origin,
             Codec<T> stored,
+            @Nullable String topic,
             @Nullable String subject,
             boolean isSubjectChosen,
             OutputIds ids) {
         this.stored = stored;
         this.format = origin.format;
         this.registry = origin.registry;
+        this.topic = topic;
         this.subject = subject;
         this.isSubjectChosen = isSubjectChosen;
         this.ids = ids;
@@ -75,19 +84,20 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         if (name.isBlank()) {
             throw new IllegalArgumentException("a subject needs a name");
         }
-        return variant(stored, name, true, ids);
+        return variant(stored, topic, name, true, ids);
     }
 
     @Override
     public SchemaRegistryCodec<T> forOutput(String topic, boolean isKey) {
         String itsSubject = isSubjectChosen ? subject : topic + (isKey ? "-key" : "-value");
-        return variant(stored, itsSubject, isSubjectChosen, OutputIds.OF_THE_SCHEMA);
+        return variant(stored, topic, itsSubject, isSubjectChosen, OutputIds.OF_THE_SCHEMA);
     }
 
     @Override
     public SchemaRegistryCodec<T> keepingPublishedKeys(boolean areUpserts) {
         return variant(
                 stored,
+                topic,
                 subject,
                 isSubjectChosen,
                 areUpserts && !isSubjectChosen ? OutputIds.KEPT : OutputIds.KEPT_IF_POSSIBLE);
@@ -95,7 +105,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
 
     @Override
     public Codec<T> forKeys() {
-        return variant(stored.forKeys(), subject, isSubjectChosen, ids);
+        return variant(stored.forKeys(), topic, subject, isSubjectChosen, ids);
     }
 
     @Override
@@ -111,6 +121,11 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
                 || publishedIds.indexOf(outputSchemaId().orElseThrow()) != 0) {
             header = lookUpHeader(publishedIds);
         }
+    }
+
+    @Override
+    public String outputSubject() {
+        return subject == null ? "" : subject;
     }
 
     @Override
@@ -181,10 +196,14 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     private SchemaRegistryCodec<T> variant(
-            Codec<T> itsStored, @Nullable String itsSubject, boolean isChosen, OutputIds itsIds) {
+            Codec<T> itsStored,
+            @Nullable String itsTopic,
+            @Nullable String itsSubject,
+            boolean isChosen,
+            OutputIds itsIds) {
         return variants.computeIfAbsent(
-                new Variant(itsStored, itsSubject, isChosen, itsIds),
-                any -> new SchemaRegistryCodec<>(this, itsStored, itsSubject, isChosen, itsIds));
+                new Variant(itsStored, itsTopic, itsSubject, isChosen, itsIds),
+                any -> new SchemaRegistryCodec<>(this, itsStored, itsTopic, itsSubject, isChosen, itsIds));
     }
 
     private @Nullable RegistryLookup<byte[]> lookUpHeader(List<Integer> recorded) {

@@ -94,6 +94,33 @@ class OutputIdsTest {
                 .hasValue(garbled + 1);
     }
 
+    @Test
+    void aKeyWhoseOwnSchemaIsRecordedKeepsItBesideAnEarlierOneOfTheSameShape() {
+        String site = "{\"title\":\"Site\"}";
+        int meters = registry.register("accounts-key", SchemaRegistry.Type.JSON, "{\"title\":\"Meter\"}");
+        int sites = registry.register("accounts-key", SchemaRegistry.Type.JSON, site);
+
+        assertThat(keysAfter(List.of(meters, sites), site).outputSchemaId()).hasValue(sites);
+    }
+
+    @Test
+    void outputsThatShareACodecAndItsSubjectEachKeepTheirOwnId() {
+        String next = "{\"title\":\"Id\"}";
+        int first = registry.register("Id", SchemaRegistry.Type.JSON, "{}");
+        int second = registry.register("Id", SchemaRegistry.Type.JSON, next);
+        Codec<Id> shared = JsonCodec.of(Id.class).in(registry, next).withSubject("Id");
+        var old = (RemoteSchemaCodec<Id>)
+                Output.upserts("a", shared, Codecs.STRING).keyCodec();
+        var added = (RemoteSchemaCodec<Id>)
+                Output.upserts("b", shared, Codecs.STRING).keyCodec();
+
+        old.onPublishedWith(List.of(first));
+        added.onPublishedWith(List.of());
+
+        assertThat(old.outputSchemaId()).hasValue(first);
+        assertThat(added.outputSchemaId()).hasValue(second);
+    }
+
     private RemoteSchemaCodec<Id> keysAfter(List<Integer> recorded, String schema) {
         RemoteSchemaCodec<Id> keys = (RemoteSchemaCodec<Id>)
                 Output.upserts("accounts", JsonCodec.of(Id.class).in(registry, schema), Codecs.STRING)

@@ -11,6 +11,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.wire.Derived;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ public record JobTopology(
             @Field(2) int partitions,
             @Field(value = 40, optional = true) int grownTo,
             @Field(value = 41, optional = true) long firstTerm,
-            @Field(320) List<Integer> keySchemaIds) {
+            @Field(320) List<KeySchemaId> keySchemaIds) {
         public Topic(String name, int partitions) {
             this(name, partitions, 0, 0, List.of());
         }
@@ -102,7 +103,7 @@ public record JobTopology(
         }
 
         /** With these behind the ids that it has. */
-        public Topic writtenWith(List<Integer> ids) {
+        public Topic writtenWith(List<KeySchemaId> ids) {
             return new Topic(
                     name,
                     partitions,

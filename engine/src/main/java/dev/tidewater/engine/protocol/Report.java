@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
+import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.wire.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -78,7 +79,7 @@ public record Report(
 
     /** The id in a schema registry that an output's keys are written with. */
     public record KeySchema(
-            @Field(1) String topic, @Field(2) int id) {}
+            @Field(1) String topic, @Field(2) KeySchemaId id) {}
 
     /** A few bytes stand for a name, since a collision can only make a plan a little worse. */
     public static int hashOfFile(String name) {

@@ -21,6 +21,7 @@ import dev.tidewater.engine.storage.savepoint.SavedCells;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -106,9 +107,10 @@ final class Export {
                 out.writeNumberField("partitions", size.partitions());
                 if (!size.keySchemaIds().isEmpty()) {
                     out.writeArrayFieldStart("key_schemas");
-                    for (int id : size.keySchemaIds()) {
+                    for (KeySchemaId schema : size.keySchemaIds()) {
                         out.writeStartObject();
-                        out.writeNumberField("id", id);
+                        out.writeStringField("subject", schema.subject());
+                        out.writeNumberField("id", schema.id());
                         out.writeEndObject();
                     }
                     out.writeEndArray();

@@ -12,6 +12,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.node.importing.Cell;
@@ -100,7 +101,7 @@ public final class ExportFiles implements Import.Source {
      */
     public StartPositions positions(Job job, Function<Predicate<Stage<?, ?>>, StartPositions.AtOffsets> startsOf) {
         ranges = new ExportedRanges();
-        return new StartsWithNewStages(ranges, job, startsOf);
+        return new StartsWithNewStages(ranges, this::writers, job, startsOf);
     }
 
     @Override
@@ -356,8 +357,8 @@ public final class ExportFiles implements Import.Source {
                 if (partitions < 1 || partitions > Integer.MAX_VALUE) {
                     throw new IllegalArgumentException("an output cannot have " + partitions + " partitions");
                 }
-                List<Integer> ids = output.objects("key_schemas")
-                        .map(schema -> schema.count("id"))
+                List<KeySchemaId> ids = output.objects("key_schemas")
+                        .map(schema -> new KeySchemaId(schema.text("subject"), schema.count("id")))
                         .toList();
                 outputSizes.merge(
                         output.text("topic"),

@@ -4,31 +4,52 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.schema.GraphDiff;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.node.importing.StageLayout;
 import dev.tidewater.node.importing.StartPositions;
+import dev.tidewater.node.problem.ProblemException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An export's stages go on from its ranges, and those that the importing code adds begin as after a change of the graph. */
 final class StartsWithNewStages implements StartPositions {
     private final ExportedRanges exported;
+    private final Supplier<List<JobSchema>> writers;
     private final Job job;
     private final Function<Predicate<Stage<?, ?>>, AtOffsets> startsOf;
+
+    /** An import runs under the job's class loader, in which Kafka's client would not find its own classes. */
+    private final ClassLoader callersLoader = Thread.currentThread().getContextClassLoader();
+
     private @Nullable AtOffsets added;
 
-    StartsWithNewStages(ExportedRanges exported, Job job, Function<Predicate<Stage<?, ?>>, AtOffsets> startsOf) {
+    StartsWithNewStages(
+            ExportedRanges exported,
+            Supplier<List<JobSchema>> writers,
+            Job job,
+            Function<Predicate<Stage<?, ?>>, AtOffsets> startsOf) {
         this.exported = exported;
+        this.writers = writers;
         this.job = job;
         this.startsOf = startsOf;
     }
 
     @Override
     public Savepoint.Input inputOf(StageLayout stage) {
-        return exported.has(stage.stage()) ? exported.inputOf(stage) : added().inputOf(stage);
+        if (!exported.has(stage.stage())) {
+            return added().inputOf(stage);
+        }
+        Savepoint.Input input = exported.inputOf(stage);
+        boolean hasItsTables = job.stages().stream()
+                .filter(table -> stage.stage().startsAfter().contains(table.name()))
+                .allMatch(this::isExportedWithItsSources);
+        return hasItsTables ? input : input.withPast(input.past().withBegun(false));
     }
 
     @Override
@@ -53,6 +74,19 @@ final class StartsWithNewStages implements StartPositions {
         return exported.timeless();
     }
 
+    private boolean isExportedWithItsSources(Stage<?, ?> stage) {
+        return exported.has(stage) && job.sendersTo(stage).stream().allMatch(this::isExportedWithItsSources);
+    }
+
+    private void requireRowsForJoins() {
+        List<String> imported =
+                job.stages().stream().filter(exported::has).map(Stage::name).toList();
+        Optional<String> obstacle = GraphDiff.obstacleToImport(job, imported, writers.get());
+        if (obstacle.isPresent()) {
+            throw new ProblemException("this code cannot go on from the export's offsets: " + obstacle.get());
+        }
+    }
+
     /** Of a stage and of all that its records reach. */
     private long highestWatermarkFrom(Stage<?, ?> stage) {
         return job.stages().stream()
@@ -63,7 +97,15 @@ final class StartsWithNewStages implements StartPositions {
 
     private synchronized AtOffsets added() {
         if (added == null) {
-            added = startsOf.apply(stage -> !exported.has(stage));
+            requireRowsForJoins();
+            Thread thread = Thread.currentThread();
+            ClassLoader jobsLoader = thread.getContextClassLoader();
+            thread.setContextClassLoader(callersLoader);
+            try {
+                added = startsOf.apply(stage -> !exported.has(stage));
+            } finally {
+                thread.setContextClassLoader(jobsLoader);
+            }
         }
         return added;
     }

@@ -34,6 +34,7 @@ import dev.tidewater.engine.storage.savepoint.SavedCells;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.savepoint.SstSorter;
+import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -221,7 +222,9 @@ class ImportTest {
     void theSizesOfOutputsComeBackButNothingElseAboutWhatWasPublished() throws IOException {
         Savepoint made = generate("made", ImportTest::everyKind);
         List<Savepoint.OutputSize> sizes = List.of(
-                new Savepoint.OutputSize("bills", 1, List.of(7, 4)), new Savepoint.OutputSize("usage", 6, List.of()));
+                new Savepoint.OutputSize(
+                        "bills", 1, List.of(new KeySchemaId("meters", 7), new KeySchemaId("sites", 4))),
+                new Savepoint.OutputSize("usage", 6, List.of()));
         Savepoint stopped = new Savepoint(
                 made.id(),
                 made.job(),

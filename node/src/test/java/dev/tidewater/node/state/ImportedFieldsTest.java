@@ -17,6 +17,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.ProtobufCodec;
 import dev.tidewater.engine.keyspace.Slice;
@@ -36,12 +37,14 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -349,6 +352,50 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void aNewJoinMustReadItsTableAgainUnderAnotherName() throws IOException {
+        String export = exportOfAJoin();
+
+        assertThatThrownBy(() -> withNewStages(joiningAlso((_, rows) -> rows), export))
+                .hasMessageContainingAll("its stage g would join with a table that lacks", "named(...)");
+        assertThat(withNewStages(
+                                joiningAlso((pipeline, _) ->
+                                        pipeline.table(timed("rows").named("again"))),
+                                export)
+                        .inputs())
+                .map(Savepoint.Input::stage)
+                .contains("again", "g");
+    }
+
+    @Test
+    void aStreamThatHasBegunWaitsForANewTable() throws IOException {
+        assertThat(withNewStages(joiningAlso((pipeline, _) -> pipeline.table(timed("items"))), exportOfAJoin())
+                        .inputs())
+                .filteredOn(input -> input.stage().equals("in"))
+                .map(input -> input.past().hasBegun())
+                .containsExactly(Optional.of(false));
+    }
+
+    @Test
+    void theStartsOfNewStagesAreNotLookedUpWithTheJobsClassLoader() {
+        Thread thread = Thread.currentThread();
+        ClassLoader own = thread.getContextClassLoader();
+        List<ClassLoader> used = new ArrayList<>();
+        StartPositions positions = new ExportFiles(List.of()).positions(erasing(), _ -> {
+            used.add(thread.getContextClassLoader());
+            return new StartPositions.AtOffsets(Map.of(), Map.of(), Long.MIN_VALUE);
+        });
+
+        thread.setContextClassLoader(ClassLoader.getPlatformClassLoader());
+        try {
+            assertThat(positions.given()).isPresent();
+        } finally {
+            thread.setContextClassLoader(own);
+        }
+
+        assertThat(used).containsExactly(own);
+    }
+
+    @Test
     void verdictsAndTimelessRecordsComeBackWithTheExportedOffsets() throws IOException {
         Job job = keeping(Codecs.LONG);
         Savepoint plain = write(job, cell("1"));
@@ -409,6 +456,34 @@ class ImportedFieldsTest {
         return "{'type':'range','stage':'%1$s','topic':'%1$s','partition':%2$d,'slice':'%3$s','offset':7,'watermark':%4$d,'ahead':[]}%n"
                 .formatted(stage, partition, Slice.ALL, watermark)
                 .replace('\'', '"');
+    }
+
+    private String exportOfAJoin() throws IOException {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in"))
+                .byKey()
+                .join("f", pipeline.table(timed("rows")), (value, _) -> value)
+                .to(OUT);
+        Job job = pipeline.job();
+        String ranges = range("in", 0, 0).replace("}", ",\"begun\":true}") + range("rows", 0, 0) + range("f", 0, 0);
+        return export(write(job, ranges, Set.of(), ExportFiles::positions), job);
+    }
+
+    private Savepoint withNewStages(Job job, String export) throws IOException {
+        StartPositions.AtOffsets earliest = new StartPositions.AtOffsets(
+                Map.of("rows", Map.of(0, 0L), "items", Map.of(0, 0L)), Map.of(), Long.MIN_VALUE);
+        return write(job, export, Set.of(), files -> files.positions(job, _ -> earliest));
+    }
+
+    private static Job joiningAlso(BiFunction<Pipeline, Table<String, String>, Table<String, String>> second) {
+        Pipeline pipeline = new Pipeline();
+        var events = pipeline.from(timed("in")).byKey();
+        Table<String, String> rows = pipeline.table(timed("rows"));
+        events.join("f", rows, (value, _) -> value)
+                .byKey(Codecs.STRING)
+                .join("g", second.apply(pipeline, rows), (value, _) -> value)
+                .to(OUT);
+        return pipeline.job();
     }
 
     private static Job erasing() {

@@ -25,6 +25,12 @@ class KeySchemaIdsTest extends StagedSavepoints {
     private static final class KeysInARegistry implements RemoteSchemaCodec<String> {
         private int newestId = 4;
         private int id;
+        private String subject = "meters";
+
+        @Override
+        public String outputSubject() {
+            return subject;
+        }
 
         @Override
         public RemoteSchemaCodec<String> forOutput(String topic, boolean isKey) {
@@ -72,9 +78,7 @@ class KeySchemaIdsTest extends StagedSavepoints {
         assertThat(nextPublishedKey()).isEqualTo("4key");
 
         keys.newestId = 7;
-        cluster.machines().forEach(Machine::losePower);
-        pass(5);
-        cluster.machines().forEach(cluster::boot);
+        restartAll();
         assertThat(nextPublishedKey()).isEqualTo("4key");
 
         Savepoint saved = save();
@@ -83,6 +87,25 @@ class KeySchemaIdsTest extends StagedSavepoints {
                 new Origin(saved.id(), JobSchema.of(cluster.job(), List.of()), false, _ -> {}).allowingRepeats());
         rescaleToOne();
         assertThat(nextPublishedKey()).isEqualTo("4key");
+    }
+
+    @Test
+    void keysOfAnotherSubjectDoNotTakeTheRecordedId() {
+        cluster.start();
+        rescaleToOne();
+        assertThat(nextPublishedKey()).isEqualTo("4key");
+
+        keys.newestId = 7;
+        keys.subject = "sites";
+        restartAll();
+
+        assertThat(nextPublishedKey()).isEqualTo("7key");
+    }
+
+    private void restartAll() {
+        cluster.machines().forEach(Machine::losePower);
+        pass(5);
+        cluster.machines().forEach(cluster::boot);
     }
 
     private String nextPublishedKey() {

@@ -11,6 +11,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
 import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -120,7 +121,7 @@ public record Savepoint(
     public record OutputSize(
             @Field(1) String topic,
             @Field(2) int partitions,
-            @Field(320) List<Integer> keySchemaIds) {}
+            @Field(320) List<KeySchemaId> keySchemaIds) {}
 
     /**
      * What one stage read.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -109,10 +110,32 @@ public final class GraphDiff {
      * @param agreedDrops see {@link #drops}
      */
     public Optional<String> obstacle(List<String> agreedDrops) {
+        return firstOf(this::obstacleIn).or(() -> missingConsent(agreedDrops));
+    }
+
+    /**
+     * Why a job must not start from imported state in some stages and empty in the others, if a join would then lack its table's rows.
+     *
+     * @param writers of that state, oldest first. Stages that they do not know, as after a renaming in the files, are taken to be unchanged
+     */
+    public static Optional<String> obstacleToImport(Job job, List<String> imported, List<JobSchema> writers) {
+        JobSchema own = JobSchema.of(job, List.of());
+        List<StageSchema> kept = own.stages().stream()
+                .filter(stage -> imported.contains(stage.name()))
+                .map(stage -> writers.reversed().stream()
+                        .flatMap(writer -> writer.stageNamed(stage.name()).stream())
+                        .findFirst()
+                        .filter(was -> imported.containsAll(Wiring.of(was).senders()))
+                        .orElse(stage))
+                .toList();
+        GraphDiff diff = new GraphDiff(new JobSchema(kept, List.of(), true), List.of(), job, Map.of());
+        return diff.firstOf(diff::missingRows);
+    }
+
+    private Optional<String> firstOf(Function<Stage<?, ?>, Optional<String>> obstacles) {
         return job.stages().stream()
-                .flatMap(stage -> obstacleIn(stage).map(why -> "its stage " + stage.name() + " " + why).stream())
-                .findFirst()
-                .or(() -> missingConsent(agreedDrops));
+                .flatMap(stage -> obstacles.apply(stage).map(why -> "its stage " + stage.name() + " " + why).stream())
+                .findFirst();
     }
 
     private Optional<String> obstacleIn(Stage<?, ?> stage) {

@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.schema.KeySchemaId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -58,7 +59,7 @@ final class OutputSchemas {
         return written.stream().filter(key -> !recordedIdsOf(key.topic()).contains(key.id()));
     }
 
-    private List<Integer> recordedIdsOf(String topic) {
+    private List<KeySchemaId> recordedIdsOf(String topic) {
         return layout.get()
                 .findOutput(topic)
                 .map(JobTopology.Topic::keySchemaIds)
@@ -68,12 +69,19 @@ final class OutputSchemas {
     private boolean hasArrived(Awaited one) {
         Optional<String> trouble;
         try {
+            String subject = one.codec().outputSubject();
             if (one.isOfKeys()) {
-                one.codec().onPublishedWith(recordedIdsOf(one.topic()));
+                one.codec()
+                        .onPublishedWith(recordedIdsOf(one.topic()).stream()
+                                .filter(recorded -> recorded.subject().equals(subject))
+                                .map(KeySchemaId::id)
+                                .toList());
             }
             one.codec().requireOutputSchema();
             if (one.isOfKeys()) {
-                one.codec().outputSchemaId().ifPresent(id -> written.add(new Report.KeySchema(one.topic(), id)));
+                one.codec()
+                        .outputSchemaId()
+                        .ifPresent(id -> written.add(new Report.KeySchema(one.topic(), new KeySchemaId(subject, id))));
             }
             return true;
         } catch (UnknownSchemaException e) {
