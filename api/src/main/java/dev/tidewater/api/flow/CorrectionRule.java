@@ -39,8 +39,15 @@ final class CorrectionRule {
                 : OptionalLong.empty();
     }
 
-    /** The turn of a late result of the call's record. A key's turns never go back, so its revisions keep their order. */
-    Optional<Long> turnOf(Context context) {
+    /**
+     * The turn of a late result of the call's record. A key's turns never go back, so its revisions keep their order.
+     *
+     * @param awaited what the record was held for, if it was. The watermark may since have leapt past its allowed lateness
+     */
+    Optional<Long> turnOf(OptionalLong awaited, Context context) {
+        if (awaited.isPresent()) {
+            return Optional.of(awaited.getAsLong());
+        }
         return SourceMark.of(context)
                 .filter(SourceMark::isLate)
                 .map(mark -> goesByMarks() && context.timers().isLate(mark.metMillis())

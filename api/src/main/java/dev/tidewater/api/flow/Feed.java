@@ -9,12 +9,14 @@ import java.util.function.Predicate;
  * Records of one stage, under the key that they are to be grouped by, for any sink that is attached.
  *
  * @param keepsKey whether that is the key which they have in the stage
+ * @param arrival how the late ones come under the key that they have in the stage
  */
-record Feed<K, V>(StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecords<V> late, boolean keepsKey) {
+record Feed<K, V>(
+        StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecords<V> late, boolean keepsKey, Arrival arrival) {
     <R> Feed<K, R> map(Function<V, R> function) {
         Function<Sink<K, R>, Sink<K, V>> step =
                 sink -> (key, value, context) -> sink.accept(key, function.apply(value), context);
-        return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late.changingValues(), keepsKey);
+        return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late.changingValues(), keepsKey, arrival);
     }
 
     Feed<K, V> filter(Predicate<V> keep) {
@@ -23,7 +25,7 @@ record Feed<K, V>(StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecord
                 sink.accept(key, value, context);
             }
         };
-        return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late, keepsKey);
+        return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late, keepsKey, arrival);
     }
 
     Feed<K, V> withLate() {
@@ -34,7 +36,7 @@ record Feed<K, V>(StagePlan<?, ?> stage, Consumer<Sink<K, V>> attach, LateRecord
             stage.passLateOn();
             attach.accept(LateCall.admittedTo(sink));
         };
-        return new Feed<>(stage, attachForAll, late, keepsKey);
+        return new Feed<>(stage, attachForAll, late, keepsKey, arrival);
     }
 
     /** Whether it has late events, and the clock has a say in which they are. */

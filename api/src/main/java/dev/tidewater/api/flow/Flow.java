@@ -106,7 +106,8 @@ public final class Flow<K, V> {
     public <N> KeyedFlow<N, V> keyBy(Function<? super V, ? extends N> newKey, Codec<N> keyCodec, Codec<V> codec) {
         Function<Sink<N, V>, Sink<K, V>> step =
                 sink -> (key, value, context) -> sink.accept(newKey.apply(value), value, context);
-        Feed<N, V> feed = new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late, false);
+        Feed<N, V> feed =
+                new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late, false, place.arrival());
         return new KeyedFlow<>(new Route<>(place.pipeline(), List.of(feed), null, keyCodec, codec), false);
     }
 
@@ -172,7 +173,7 @@ public final class Flow<K, V> {
                     + place.stage().settings().name()
                     + ", which is not partitioned by key or has an erasedBy(...); use byKey()");
         }
-        List<Feed<K, V>> feeds = List.of(new Feed<>(place.stage(), branches::add, late, true));
+        List<Feed<K, V>> feeds = List.of(new Feed<>(place.stage(), branches::add, late, true, place.arrival()));
         Place<K> home = place.admitsState() && (chained || place.isAtSource()) ? place : null;
         return new KeyedFlow<>(new Route<>(place.pipeline(), feeds, home, place.keyCodec(), codec), false);
     }

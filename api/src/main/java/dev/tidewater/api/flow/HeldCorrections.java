@@ -71,6 +71,10 @@ final class HeldCorrections<A> {
         return timer.tag().startsWith(tagStart);
     }
 
+    long awaitedBy(Timer timer) {
+        return Ticket.of(timer, tagStart).dueMillis();
+    }
+
     /** See {@link Ticket#redeem}. */
     Optional<Part<A>> take(Timer timer, Context context) {
         return Ticket.of(timer, tagStart).redeem(timer, context) ? remove(timer, context) : Optional.empty();

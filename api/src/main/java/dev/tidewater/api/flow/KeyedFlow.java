@@ -151,11 +151,11 @@ public final class KeyedFlow<K, V> {
                 arrival(),
                 joiner,
                 results);
-        Flow<K, R> joined = both.attach(claimed, operator, results, null);
+        Arrival emitted = both.inTimeOrder && arrival() == Arrival.MERGED ? Arrival.IN_TURN : arrival();
+        Flow<K, R> joined = both.attach(claimed, operator, results, null, emitted);
         if (!both.inTimeOrder) {
             joined.stage().lookUp(operator.asLookup(startAfter(changes.route)));
         }
-        joined.stage().emits(both.inTimeOrder && arrival() == Arrival.MERGED ? Arrival.IN_TURN : arrival());
         joined.stage().joinsStreamFrom(senders());
         return joined;
     }
@@ -220,9 +220,7 @@ public final class KeyedFlow<K, V> {
         Operator<K, V> operator = make.apply(name, results);
         boolean emitsInTurn =
                 isErased() || operator instanceof UpdatingWindows<K, V, ?> || arrival() == Arrival.IN_TURN;
-        Flow<K, R> flow = attach(name, operator, results, resultCodec);
-        flow.stage().emits(emitsInTurn ? Arrival.IN_TURN : Arrival.SEQUENCED);
-        return flow;
+        return attach(name, operator, results, resultCodec, emitsInTurn ? Arrival.IN_TURN : Arrival.SEQUENCED);
     }
 
     /** Has a new job load a table before it reads the sources of these records. */
@@ -236,7 +234,11 @@ public final class KeyedFlow<K, V> {
     }
 
     private <R> Flow<K, R> attach(
-            Name name, Operator<K, V> operator, Branches<K, R> results, @Nullable Codec<R> resultCodec) {
+            Name name,
+            Operator<K, V> operator,
+            Branches<K, R> results,
+            @Nullable Codec<R> resultCodec,
+            Arrival emitted) {
         StagePlan<K, ?> stage = erasure != null
                 ? leadToErasable(name, operator, erasure)
                 : route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
@@ -246,7 +248,8 @@ public final class KeyedFlow<K, V> {
                         stage,
                         route.keyCodec(),
                         erasure == null,
-                        erasure == null ? route.depth() + 1 : 1),
+                        erasure == null ? route.depth() + 1 : 1,
+                        emitted),
                 results,
                 LateRecords.none(),
                 resultCodec);

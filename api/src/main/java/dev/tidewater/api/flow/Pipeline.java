@@ -111,7 +111,7 @@ public final class Pipeline {
         ToLongFunction<V> timeField = timeFieldOf(stage);
         LateRecords<V> late = new LateRecords<>(true, timeField != null, timeField);
         return new Flow<>(
-                new Place<>(this, stage, settings.keyCodec(), settings.admitsState(), 0),
+                new Place<>(this, stage, settings.keyCodec(), settings.admitsState(), 0, Arrival.IN_TURN),
                 records,
                 late,
                 settings.valueCodec());

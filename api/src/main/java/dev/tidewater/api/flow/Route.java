@@ -54,9 +54,7 @@ record Route<K, V>(
 
     Arrival arrival() {
         boolean merges = feeds.size() > 1 || !feeds.get(0).keepsKey();
-        return feeds.stream()
-                .map(feed -> feed.stage().results())
-                .reduce(merges ? Arrival.MERGED : Arrival.IN_TURN, Arrival::orWorse);
+        return feeds.stream().map(Feed::arrival).reduce(merges ? Arrival.MERGED : Arrival.IN_TURN, Arrival::orWorse);
     }
 
     static IllegalArgumentException refusingLateRecords(String operator) {

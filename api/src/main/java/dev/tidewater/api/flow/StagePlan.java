@@ -48,7 +48,6 @@ final class StagePlan<K, V> {
     private boolean makesTable;
     private boolean leadsToTable;
     private boolean leadsToErasure;
-    private Arrival results = Arrival.IN_TURN;
     private boolean hasChain;
     private boolean needsEveryRecord;
 
@@ -111,15 +110,6 @@ final class StagePlan<K, V> {
 
     boolean leadsToErasure() {
         return leadsToErasure;
-    }
-
-    /** Says how one of its operators passes on a key's late records. */
-    void emits(Arrival arrival) {
-        results = results.orWorse(arrival);
-    }
-
-    Arrival results() {
-        return results;
     }
 
     void needEveryRecord() {

@@ -123,7 +123,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     @Override
     public void onTimer(K key, Timer timer, Context context) {
         if (held.owns(timer)) {
-            held.take(timer, context).ifPresent(part -> merge(key, part.window(), part.value(), context));
+            OptionalLong awaited = OptionalLong.of(held.awaitedBy(timer));
+            held.take(timer, context).ifPresent(part -> merge(key, part.window(), part.value(), awaited, context));
             return;
         }
         int sign = timer.tag().indexOf('@');
@@ -184,7 +185,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     private void addOrHold(K key, long window, V value, Context context) {
         SourceMark mark = SourceMark.of(context).orElse(null);
         if (mark != null && rule.canHold()) {
-            held.takeOvertaken(window, mark, context).forEach(part -> merge(key, window, part, context));
+            held.takeOvertaken(window, mark, context)
+                    .forEach(part -> merge(key, window, part, OptionalLong.empty(), context));
             OptionalLong awaited = rule.awaitedBy(mark, dueMillis(CLOSE, window), context);
             if (awaited.isPresent()) {
                 held.hold(
@@ -195,23 +197,23 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
                 return;
             }
         }
-        add(key, window, soFar -> aggregate.add(soFar, value), context);
+        add(key, window, soFar -> aggregate.add(soFar, value), OptionalLong.empty(), context);
     }
 
-    private void merge(K key, long window, A part, Context context) {
+    private void merge(K key, long window, A part, OptionalLong awaited, Context context) {
         BinaryOperator<A> merge = aggregate
                 .merge()
                 .orElseThrow(() -> new IllegalStateException("state " + byNumber.name()
                         + " holds a late record as an aggregate; give the window's aggregate its merging(...) back"));
-        add(key, window, soFar -> soFar == null ? part : merge.apply(soFar, part), context);
+        add(key, window, soFar -> soFar == null ? part : merge.apply(soFar, part), awaited, context);
     }
 
-    private void add(K key, long window, Addition<A> addition, Context context) {
+    private void add(K key, long window, Addition<A> addition, OptionalLong awaited, Context context) {
         MapState<Long, Cell<A>> cells = context.state(byNumber);
         Cell<A> before = cells.get(window);
         Cell<A> after;
         if (before == null) {
-            awaitClose(window, context);
+            awaitClose(window, awaited, context);
             after = new Cell<>(addition.to(null), null, false, false, 0);
         } else {
             // The aggregate's function may change the value that it is given.
@@ -224,7 +226,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
                     window,
                     after,
                     after.isClosed() ? WindowUpdate.Kind.CORRECTION : WindowUpdate.Kind.EARLY,
-                    after.isClosed() ? rule.turnOf(context) : Optional.empty(),
+                    after.isClosed() ? rule.turnOf(awaited, context) : Optional.empty(),
                     context);
             return;
         }
@@ -274,10 +276,10 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         context.timers().set(timerOf(purpose, window));
     }
 
-    private void awaitClose(long window, Context context) {
+    private void awaitClose(long window, OptionalLong awaited, Context context) {
         Timer timer = timerOf(CLOSE, window);
         Optional<Long> turn = latenessMillis > 0 && context.timers().isLate(timer.atMillis())
-                ? rule.turnOf(context)
+                ? rule.turnOf(awaited, context)
                 : Optional.empty();
         context.timers()
                 .set(turn.map(millis -> timer.tagged(timer.tag() + "@" + millis))

@@ -100,6 +100,43 @@ class LateTurnsTest {
     }
 
     @Test
+    void aHeldCorrectionGetsTheRowOfItsTimeThoughTheWatermarkLeapsPastItsLateness() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                2,
+                pipeline -> joinedUp(Rig.byLetter(left(pipeline)), HUNDREDS)
+                        .byKey(Codecs.STRING)
+                        .joinAsOf(
+                                "join",
+                                pipeline.table(Rig.topic("right")),
+                                (value, row) -> value + " " + row.orElse("none"))
+                        .to(Rig.OUT));
+        rig.send("right", "a", "old", 1).watermark(0).send("right", "a", "new", 120);
+        rig.send("left", "k", "a1", 10).send("left", "k", "~", 300).send("left", "k", "a2", 30);
+        rig.send("left", "k", "a3", 20).send("left", "k", "~", 5_000);
+
+        assertThat(rig.watermark(5_000).results())
+                .containsExactly("a CLOSED a1 old", "a CORRECTION a1a2 old", "a CORRECTION a1a2a3 old");
+    }
+
+    @Test
+    void aCorrectionFollowsItsClosingResultThoughItsWindowIsChainedToAReduce() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> joinedUp(
+                                Rig.byLetter(left(pipeline))
+                                        .reduce("last", (_, value) -> value)
+                                        .chained(),
+                                HUNDREDS)
+                        .byKey(Codecs.STRING)
+                        .joinAsOf("join", pipeline.table(Rig.topic("right")), (value, _) -> value)
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 300).send("left", "k", "a2", 30);
+
+        assertThat(rig.watermark(400).results()).containsExactly("a CLOSED a1", "a CORRECTION a1a2");
+    }
+
+    @Test
     void aJoinAsOfPassesALateRecordOnInTheSamePlaceWhicheverTopicIsAhead() {
         List<String> calm = joinedAndReduced(300);
         List<String> behind = joinedAndReduced(0);
