@@ -1,6 +1,6 @@
 # LD3. Behind `inTimeOrder()`, a service's requests went one at a time
 
-**Fixed.** Requests for different keys now overlap behind `inTimeOrder()`.
+**Open.** Behind `inTimeOrder()`, a service's requests go one at a time if that stage or a later one reads a broadcast table. In other jobs they overlap.
 
 ## How it showed
 Found in an outside test of d85756c7. 2,000 keys with a service of 100 ms took 210 s, against 4 s behind a window.
@@ -15,6 +15,10 @@ Results still take effect in the order of the log.
 
 Letting other keys' events overtake a waiting timer would have been simpler. We did not build it, since the watermark that a timer sees would then depend on the service's speed.
 While building the fix we found that `removeRange` only forgot a call's own writes, which would have left the event's cells behind. Such a call now deletes the range.
+
+## What is left
+A range with lookups has no foresight, since a timer's lookup time is not known before it is due ([WV1](bug-WV1-early-requests-and-broadcast-tables.md)).
+`OrderedRequestsTest.requestsOverlapAheadOfALookupToo` is expected to fail.
 
 ## Test
 `OrderedRequestsTest`. Its three cases of overlap fail without the fix. Three planted bugs cover the new guards.

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -10,7 +11,10 @@ import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Dice;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,10 +37,7 @@ class OrderedRequestsTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 20, 150})
     void requestsOfDifferentKeysOverlapThoughEachEventReleasesOnlyOne(int latenessMillis) {
-        Asking job = new Asking(inTimeOrder(latenessMillis));
-        IntStream.rangeClosed(1, EVENTS).forEach(millis -> job.send("k" + millis, "" + millis));
-        job.send("last", "9000");
-        job.pass(6);
+        Asking job = soonAfterABurst(inTimeOrder(latenessMillis));
 
         assertThat(job.counts()).isEqualTo(StagedCounts.upTo(EVENTS));
         assertThat(job.services.answers()).hasSize(EVENTS);
@@ -66,6 +67,32 @@ class OrderedRequestsTest {
                             .mapToObj(i -> key + " " + sorted.get(i) + " after " + sorted.get(i - 1))
                             .toList());
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noRequestIsRepeatedForALookupInABroadcastTable(boolean isInALaterStage) {
+        Asking job = new Asking(lookingUp(isInALaterStage));
+        job.cluster.workers().forEach(Machine::kill);
+        for (int millis = 1; millis <= 60; millis++) {
+            job.send("k" + millis, "" + millis);
+            job.pass(1);
+        }
+        job.send("last", "9000");
+        job.cluster.workers().forEach(job.cluster::boot);
+        job.pass(150);
+
+        assertThat(job.counts()).isEqualTo(StagedCounts.upTo(60));
+        assertThat(job.services.answers()).hasSize(60);
+    }
+
+    @Test
+    void requestsOverlapAheadOfALookupToo() {
+        List<Long> results = soonAfterABurst(lookingUp(false)).counts();
+
+        assertThat(results).isNotEmpty();
+        KnownBug.expectFailure(
+                "LD3", "Expected size: " + EVENTS, () -> assertThat(results).hasSize(EVENTS));
     }
 
     @Test
@@ -107,7 +134,29 @@ class OrderedRequestsTest {
 
     private static Job inTimeOrder(int latenessMillis) {
         Pipeline pipeline = new Pipeline();
-        pipeline.from(reading(latenessMillis))
+        asking(pipeline, latenessMillis).to(StagedCounts.COUNTS);
+        return pipeline.job();
+    }
+
+    private static Job lookingUp(boolean isInALaterStage) {
+        Pipeline pipeline = new Pipeline();
+        Flow<String, Long> answered = asking(pipeline, 20);
+        (isInALaterStage ? answered.byKey(Codecs.LONG).reduce("later", (_, millis) -> millis) : answered)
+                .join(new BroadcastTable<>("plans", Codecs.STRING, Codecs.STRING), _ -> "plan", (millis, _) -> millis)
+                .to(StagedCounts.COUNTS);
+        return pipeline.job();
+    }
+
+    private static Asking soonAfterABurst(Job code) {
+        Asking job = new Asking(code);
+        IntStream.rangeClosed(1, EVENTS).forEach(millis -> job.send("k" + millis, "" + millis));
+        job.send("last", "9000");
+        job.pass(6);
+        return job;
+    }
+
+    private static Flow<String, Long> asking(Pipeline pipeline, int latenessMillis) {
+        return pipeline.from(reading(latenessMillis))
                 .byKey()
                 .inTimeOrder()
                 .<Long>process("asking", (key, millis, context, out) -> {
@@ -116,8 +165,6 @@ class OrderedRequestsTest {
                             key + " " + millis + " after " + context.state(LAST).orElse(0L));
                     context.state(LAST).set(Long.parseLong(millis));
                     out.accept(Long.parseLong(millis));
-                })
-                .to(StagedCounts.COUNTS);
-        return pipeline.job();
+                });
     }
 }

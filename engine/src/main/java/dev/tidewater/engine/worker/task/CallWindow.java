@@ -97,7 +97,8 @@ final class CallWindow {
         this.input = input;
         this.cache = cache;
         this.timers = timers;
-        this.foresight = timers == null ? null : new TimerForesight(timers, keys);
+        // A timer's lookup time is known only once the event that makes it due has taken effect.
+        this.foresight = timers == null || lookups != null ? null : new TimerForesight(timers, keys);
         this.keys = keys;
         this.calls = new PendingCalls(workshop, input, timers);
         this.runner = new CallRunner(
@@ -402,7 +403,7 @@ final class CallWindow {
 
     /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */
     private void searchTimersIfDue() {
-        if (timers == null || foresight == null || timerTurnsUntilSearch > 0) {
+        if (timers == null || timerTurnsUntilSearch > 0) {
             return;
         }
         haveEventsAdvanced = false;
@@ -410,7 +411,7 @@ final class CallWindow {
         Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
         long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
         timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));
-        if (foresight.isInUse() && domain == Timer.Domain.EVENT_TIME) {
+        if (foresight != null && foresight.isInUse() && domain == Timer.Domain.EVENT_TIME) {
             for (PendingCall event : calls.events()) {
                 foresight.timerAfter(event).ifPresent(timer -> addForeseen(event, timer, nowMillis));
             }
@@ -418,7 +419,7 @@ final class CallWindow {
         // Timers that were set since the last search can be due before those that it left waiting for room.
         timersToStart.forEach(left -> left.isQueued = false);
         timersToStart.clear();
-        calls.idleTimers(domain, foresight::isNextOfItsKey).forEach(pending -> enqueue(pending, timersToStart));
+        calls.idleTimers(domain, this::isForeseen).forEach(pending -> enqueue(pending, timersToStart));
         timerTurnsUntilSearch = calls.timerCount() / 4;
     }
 
@@ -491,9 +492,10 @@ final class CallWindow {
     }
 
     private boolean isNextOfItsKey(PendingCall pending) {
-        return pending == head
-                || pending.hasAsked
-                || calls.isNextOfItsKey(pending)
-                || (foresight != null && foresight.isNextOfItsKey(pending));
+        return pending == head || pending.hasAsked || calls.isNextOfItsKey(pending) || isForeseen(pending);
+    }
+
+    private boolean isForeseen(PendingCall pending) {
+        return foresight != null && foresight.isNextOfItsKey(pending);
     }
 }
