@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
@@ -13,6 +14,7 @@ import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -165,6 +167,39 @@ class ErasureInputsTest {
             echo(events(pipeline).byKey().joinAsOf("joined", customers, (text, _) -> text), customers);
             return pipeline.job();
         }
+    }
+
+    @Test
+    void afterAGrowthAJoinAsOfDoesNotReadAllItsLateRecordsForEachThatArrives() {
+        AtomicInteger reads = new AtomicInteger();
+        Codec<String> counted = new Codec<>() {
+            @Override
+            public byte[] encode(String text) {
+                return Codecs.STRING.encode(text);
+            }
+
+            @Override
+            public String decode(byte[] bytes, int offset, int length) {
+                reads.incrementAndGet();
+                return Codecs.STRING.decode(bytes, offset, length);
+            }
+        };
+        Pipeline pipeline = new Pipeline();
+        events(pipeline)
+                .keyBy(_ -> "all", Codecs.STRING, counted)
+                .joinAsOf("joined", pipeline.table(customers()), (text, _) -> Long.parseLong(text))
+                .to(StagedCounts.COUNTS);
+        Erasing job = new Erasing(pipeline.job()) {};
+        job.startOneWorker();
+        job.grow();
+        job.sendAll(job.keyIn(0, 0), 900);
+        IntStream.range(500, 700).forEach(millis -> job.send(job.keyIn(0, 0), "" + millis));
+        job.pass(2);
+        IntStream.range(100, 300).forEach(millis -> job.send(job.keyIn(1, 0), "" + millis));
+        job.closeAll();
+
+        assertThat(job.counts()).hasSize(401);
+        KnownBug.expectFailure("WV4", "less than", () -> assertThat(reads).hasValueLessThan(401 * 20));
     }
 
     private static void echo(Flow<String, String> events, Table<String, String> customers) {
