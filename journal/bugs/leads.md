@@ -33,3 +33,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
 - The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
 - Seeds 176, 241 and 251 of `CALM_COPIES` failed with "nothing moves" before the fix of [MV6](bug-MV6-full-cache-waits-for-a-paced-copy.md), and were not run again. That check does not count copied bytes as progress, so a copy at 5 kB/s may just take over its 30 s. Seed 47 of 232b3c151 fails in the same way, and with it `SimulationTest.aSlowCopyStallsNoRange`.
+- A job that is created with a graph version still has [TW3](bug-TW3-lookups-before-the-first-worker.md). `Stages.newLookups` takes any version for a changed graph, whose new stages must not go by the job's creation.

@@ -6,7 +6,6 @@ import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
-import dev.tidewater.engine.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** A job that looks its events up in a broadcast table exists for a while before it has a worker. */
@@ -25,7 +24,7 @@ class FirstLookupsTest extends StagedRows {
         startOneWorker();
 
         assertThat(counts()).hasSize(1);
-        KnownBug.expectFailure("TW3", "[2L]", () -> assertHealthyWith(1L));
+        assertHealthyWith(1L);
     }
 
     private static Job lookingUp() {

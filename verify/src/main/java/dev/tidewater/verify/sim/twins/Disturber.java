@@ -47,8 +47,7 @@ public final class Disturber {
             inflict(Disturbance.LATE_CREATION);
         }
         twin.create();
-        // A lookup would meet the open bug TW3.
-        if (!looksUp && dice.chance(0.45)) {
+        if (dice.chance(0.45)) {
             inflict(Disturbance.LATE_WORKERS);
         }
         twin.startWorkers();
