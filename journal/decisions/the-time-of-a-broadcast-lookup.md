@@ -22,15 +22,22 @@ For a key with none, the range's commits hold an offset of the table and the num
 
 ## A key that cannot have both
 Behind a `keyBy`, partitions catch up at different speeds, so one key's events come out of order. The row of an event's time is then older than one that the key has seen.
-Merging the partitions in order of time would need progress marks and held events, as `join` has. Instead the later table counts within 15 s, which covers a failover, and beyond that the job asks.
-A range knows the times of its last 4,096 keys. For the others, and after a move, it takes the latest that any may have seen, and so can ask without need. What is left is [KN4a](../bugs/bug-KN4a-merged-partitions-see-a-later-table.md).
+Merging the partitions in order of time would need progress marks and held events, as `join` has. Instead the later table counts.
+A range knows the times of its last 4,096 keys. For the others, and after a move, it takes the latest that any may have seen. What is left is [KN4a](../bugs/bug-KN4a-merged-partitions-see-a-later-table.md).
 
 ## Timers
-`join` counts a timer as sent when it fires, which would leave every window in a backlog with the latest rows. A timer's own time would change the results of calm jobs.
-So a range notes when the events were sent that moved its event time in a backlog. That is exact if the event that made the timer due passed through the same range, and its input's lateness is the job's highest.
-Otherwise the timer can see a table that is later, up to the latest ([KN4b](../bugs/bug-KN4b-timer-in-a-backlog.md)). If another partition held the watermark back, it can see an earlier one than in calm, but none older than its own events would.
+A timer in event time sees the latest rows, as `join` counts it as sent when it fires ([KN4b](../bugs/bug-KN4b-timer-in-a-backlog.md)). Its own time would change the results of calm jobs.
+A timer in processing time has a time of day, and goes by that.
 
 ## Wrong guesses
+Where a call's time cannot be known, it gets a later table. An older row, or a sound job that stops, is worse than KN4 was.
+
+**"A range's own events say when its timers were due."** Not if another partition holds the watermark ([BV3](../bugs/bug-BV3-a-window-sees-an-old-table.md)).
+
+**"A key that is over 15 s ahead of its event is worth a question."** That stopped sound jobs after ordinary outages ([BV8](../bugs/bug-BV8-a-lookup-behind-a-key-by-stops.md)).
+
+**"The last event shows how wrong the clock is."** A topic has many senders, and the table has its own ([BV6](../bugs/bug-BV6-a-wrong-clock-in-a-backlog.md)).
+
 **"A record between stages can always carry its source's time."** A partial aggregate has no place for one, and all windows of a backlog got the last price. Events that are behind are no longer combined on the way to a lookup.
 
 **"Any event should see the table of its time."** A function that throws for a missing row would then block for ever, though sending the row had always mended it.

@@ -9,6 +9,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Timer;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import java.util.ArrayList;
@@ -38,9 +39,10 @@ class BroadcastBacklogTest extends StagedPrices {
                 .onTimer((key, _, context) ->
                         context.emit(COUNTS, key, priceOf(context.rows(PRICES).get(key))))
                 .process((key, value, context) -> {
-                    if (value.equals("later")) {
+                    if (value.endsWith("later")) {
+                        long delayMillis = value.equals("later") ? 10_000 : 40_000;
                         context.timers()
-                                .set(Timer.inProcessingTime(context.timers().nowMillis() + 10_000));
+                                .set(Timer.inProcessingTime(context.timers().nowMillis() + delayMillis));
                         return;
                     }
                     BroadcastTable.Rows<String, String> rows = context.rows(PRICES);
@@ -271,6 +273,21 @@ class BroadcastBacklogTest extends StagedPrices {
         });
 
         assertHealthyWith(2L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "RESTART"})
+    void anOverdueTimerDoesNotStopTheOlderEventsOfItsKey(Outage outage) {
+        write(INPUT, "key", "much later", 0);
+        during(outage, () -> {
+            use("key");
+            pass(20);
+            price("key", "2");
+        });
+
+        assertThat(problems()).isEmpty();
+        assertThat(laterResults()).hasSize(2).endsWith(2L);
+        KnownBug.expectFailure("KN4b", "[2L, 2L]", () -> assertHealthyWith(1L, 2L));
     }
 
     @ParameterizedTest

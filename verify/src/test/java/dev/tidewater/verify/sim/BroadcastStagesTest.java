@@ -74,13 +74,28 @@ class BroadcastStagesTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = {"KEY_BY", "JOIN"})
     void aBacklogGivesTheResultsOfACalmTwin(Shape shape) {
         List<Long> calm = resultsOf(shape, StagedPrices.Outage.NONE);
 
         assertThat(calm.stream().distinct()).hasSizeGreaterThan(8);
         for (StagedPrices.Outage outage : List.of(StagedPrices.Outage.PAUSE, StagedPrices.Outage.FAILOVER)) {
             assertThat(resultsOf(shape, outage)).as("after a %s", outage).isEqualTo(calm);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WINDOW", "KEY_BY_AND_WINDOW", "WINDOW_AND_KEY_BY"})
+    void aWindowInABacklogSeesNoOlderRowsThanInCalm(Shape shape) {
+        List<Long> calm = resultsOf(shape, StagedPrices.Outage.NONE);
+
+        assertThat(calm.stream().distinct()).hasSizeGreaterThan(8);
+        for (StagedPrices.Outage outage : List.of(StagedPrices.Outage.PAUSE, StagedPrices.Outage.FAILOVER)) {
+            List<Long> results = resultsOf(shape, outage);
+            assertThat(results)
+                    .isSorted()
+                    .zipSatisfy(calm, (row, inCalm) -> assertThat(row).isGreaterThanOrEqualTo(inCalm));
+            KnownBug.expectFailure("KN4b", "60L", () -> assertThat(results).isEqualTo(calm));
         }
     }
 
@@ -99,30 +114,53 @@ class BroadcastStagesTest {
 
     @Test
     void keysFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes() {
-        Staged job = sendThroughTwoPartitions(20, "ann", "bob");
+        Staged job = sendThroughTwoPartitions(onTwoPartitions(Shape.KEY_BY), 20, "ann", "bob");
 
         assertThat(job.problems()).isEmpty();
         assertThat(job.counts()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
     }
 
     @Test
-    void itAsksIfAKeyCannotBothHaveTheRowOfItsTimeAndNotGoBack() {
-        Staged job = sendThroughTwoPartitions(20, "ann", "ann");
-        Remedy.OrderJoin byStamps = new Remedy.OrderJoin("passed", JoinOrder.STAMPS);
-        assertThat(job.counts()).containsExactly(1L, 2L);
-        assertThat(job.problems().toString()).contains(byStamps.command());
+    void aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked() {
+        Staged job = sendThroughTwoPartitions(onTwoPartitions(Shape.KEY_BY), 20, "ann", "ann");
 
-        job.order(byStamps);
+        assertThat(job.problems()).isEmpty();
+        assertThat(job.counts()).hasSize(4).isSorted().startsWith(1L).endsWith(2L, 2L);
+    }
+
+    @Test
+    void byStampsSuchAKeyGoesBackToTheRowOfEachEventsTime() {
+        Staged job = onTwoPartitions(Shape.KEY_BY);
+        job.order(new Remedy.OrderJoin("passed", JoinOrder.STAMPS));
+        sendThroughTwoPartitions(job, 20, "ann", "ann");
 
         assertThat(job.counts()).containsExactly(1L, 2L, 1L, 2L);
     }
 
     @Test
-    void soItDoesIfTheKeysEventsAreOnlySecondsApart() {
-        Staged job = sendThroughTwoPartitions(3, "ann", "ann");
+    void oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes() {
+        Staged job = sendThroughTwoPartitions(onTwoPartitions(Shape.KEY_BY), 3, "ann", "ann");
 
         KnownBug.expectFailure(
-                "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 2L));
+                "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L));
+    }
+
+    @Test
+    void aWindowThatAQuietPartitionClosesLongAfterAPauseSeesTheLatestRows() {
+        Staged job = onTwoPartitions(Shape.KEY_BY_AND_WINDOW);
+        IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
+        job.pass(13);
+        Runnable wake = job.begin(StagedPrices.Outage.PAUSE);
+        sendThrough(job, 0, "ann");
+        job.pass(1);
+        wake.run();
+        job.pass(3);
+        job.price("key", "2");
+        assertThat(job.counts()).isEmpty();
+        sendThrough(job, 1, "ann");
+        job.pass(4);
+
+        assertThat(job.counts()).containsOnly(2L);
     }
 
     @Test
@@ -170,21 +208,28 @@ class BroadcastStagesTest {
         return pipeline.job();
     }
 
-    private static Staged sendThroughTwoPartitions(int pauseSeconds, String... newKeys) {
-        Staged job = new Staged(Shape.KEY_BY);
+    private static Staged onTwoPartitions(Shape shape) {
+        Staged job = new Staged(shape);
         job.cluster.kafka().grow(StagedCounts.INPUT, 2);
         job.startOneWorker();
+        return job;
+    }
+
+    private static void sendThrough(Staged job, int partition, String newKey) {
+        job.send(
+                IntStream.range(0, 99)
+                        .mapToObj(i -> "k" + i)
+                        .filter(key -> job.scenario.partitionOf(key, 2) == partition)
+                        .findFirst()
+                        .orElseThrow(),
+                newKey);
+    }
+
+    private static Staged sendThroughTwoPartitions(Staged job, int pauseSeconds, String... newKeys) {
         job.during(
                 StagedPrices.Outage.RESTART,
                 () -> List.of("2", "3").forEach(price -> {
-                    IntStream.range(0, 2)
-                            .forEach(partition -> job.send(
-                                    IntStream.range(0, 99)
-                                            .mapToObj(i -> "k" + i)
-                                            .filter(key -> job.scenario.partitionOf(key, 2) == partition)
-                                            .findFirst()
-                                            .orElseThrow(),
-                                    newKeys[partition]));
+                    IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, newKeys[partition]));
                     job.pass(pauseSeconds);
                     job.price("key", price);
                 }));

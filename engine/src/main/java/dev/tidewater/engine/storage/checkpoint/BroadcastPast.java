@@ -32,13 +32,21 @@ public record BroadcastPast(
 
     public record Lead(@Field(1) Slice slice, @Field(2) long reachedMillis) {}
 
-    /** @param prefixes the table as it was at that time, by partition */
+    /**
+     * @param prefixes the table as it was at that time, by partition
+     * @param aheadMillis by how much the timestamps of its changes have lately been ahead, or 0
+     */
     public record Table(
             @Field(1) String topic,
             @Field(2) TopicId topicId,
             @Field(3) long atMillis,
             @Field(4) List<Prefix> prefixes,
-            @Field(5) Latest latest) {}
+            @Field(5) Latest latest,
+            @Field(value = 6, optional = true) long aheadMillis) {
+        public Table aheadBy(long millis) {
+            return new Table(topic, topicId, atMillis, prefixes, latest, millis);
+        }
+    }
 
     /**
      * What the range's worker knew of the latest table.

@@ -11,22 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One term's copies of all the job's broadcast tables. A spare keeps them too, so that a move does not wait for a load. */
 public final class BroadcastCopies {
     private final Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies = new LinkedHashMap<>();
-    private final long latenessMillis;
 
     /** @param wake is run when a range that waits may go on */
     public BroadcastCopies(Job job, Ports ports, JobClock clock, Runnable wake) {
         job.broadcastTables().forEach(table -> copies.put(table, new TableCopy<>(table, ports, clock, wake)));
-        this.latenessMillis = job.stages().stream()
-                .flatMap(stage -> Stream.ofNullable(stage.eventTime()))
-                .mapToLong(time -> time.lateness().toMillis())
-                .max()
-                .orElse(0);
     }
 
     public void start() {
@@ -60,15 +53,6 @@ public final class BroadcastCopies {
                 + table.topic() + ", but does not name that very object in readingBroadcast(...)");
         onRefusal.accept(refusal);
         return refusal;
-    }
-
-    boolean mayHaveChangedBetween(long millis, long laterMillis) {
-        return copies.values().stream().anyMatch(copy -> copy.mayHaveChangedBetween(millis, laterMillis));
-    }
-
-    /** An event with this time has raised the watermark of its input at least so far. */
-    long watermarkAfter(long eventMillis) {
-        return Math.max(eventMillis, Long.MIN_VALUE + latenessMillis + 1) - latenessMillis - 1;
     }
 
     /** For one source of a range that begins now. Null unless its stage's dry calls look at a broadcast table. */

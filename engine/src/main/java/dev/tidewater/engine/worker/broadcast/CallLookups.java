@@ -22,7 +22,6 @@ public final class CallLookups {
     private @Nullable LookupTime shown;
 
     private int hash;
-    private long dueMillis = RangeLookups.NOW;
     private boolean hasPassedItsTimeOn;
     private boolean showsLatest;
 
@@ -37,21 +36,20 @@ public final class CallLookups {
 
     public void beginEvent(int keyHash, Records records, int index) {
         if (range != null) {
-            begin(range, keyHash, range.sourceOf(records, index), RangeLookups.NOW);
+            begin(range, keyHash, range.sourceOf(records, index));
         }
     }
 
     public void beginTimer(int keyHash, Timer timer) {
         if (range != null) {
-            long due = range.dueMillisOf(timer);
-            begin(range, keyHash, range.sourceAt(due), due);
+            begin(range, keyHash, range.sourceOf(timer));
         }
     }
 
     /** For an event that a join has held. */
     public void beginHeld(SourceTime ofEvent) {
         if (range != null) {
-            begin(range, hash, range.fromEnvelope(ofEvent), RangeLookups.NOW);
+            begin(range, hash, range.fromEnvelope(ofEvent));
         }
     }
 
@@ -86,17 +84,9 @@ public final class CallLookups {
         return hasPassedItsTimeOn && !time.isLatest();
     }
 
-    /** Whether a timer's call was made before the event that made it due had taken effect, and went by too early a time. */
-    public boolean wasTooEarlyFor(Timer timer) {
-        return range != null
-                && (shown != null || hasPassedItsTimeOn)
-                && timer.domain() == Timer.Domain.EVENT_TIME
-                && dueMillis < range.dueMillisOf(timer);
-    }
-
-    public void onEventAccepted(long eventMillis) {
+    public void onEventAccepted() {
         if (range != null) {
-            range.onEvent(source, time, eventMillis);
+            range.onEvent(source, time);
         }
     }
 
@@ -106,10 +96,9 @@ public final class CallLookups {
         }
     }
 
-    private void begin(RangeLookups ofRange, int keyHash, SourceTime ofCall, long due) {
+    private void begin(RangeLookups ofRange, int keyHash, SourceTime ofCall) {
         hash = keyHash;
         source = ofCall;
-        dueMillis = due;
         time = ofRange.timeOf(ofCall);
         shown = null;
         hasPassedItsTimeOn = false;

@@ -9,7 +9,7 @@ import dev.tidewater.engine.time.Stamper;
  */
 record LookupTime(Kind kind, long millis, long untilMillis) {
     /** A move, a failover or a restart takes less. Within a doubt that is no longer, the later table counts, since that keeps every promise. */
-    private static final long BRIEF_MILLIS = 15_000;
+    static final long BRIEF_MILLIS = 15_000;
 
     static final LookupTime PROMPT = new LookupTime(Kind.PROMPT, Long.MAX_VALUE, Long.MAX_VALUE);
     static final LookupTime TIMELESS = new LookupTime(Kind.TIMELESS, Long.MAX_VALUE, Long.MAX_VALUE);
@@ -87,11 +87,17 @@ record LookupTime(Kind kind, long millis, long untilMillis) {
         return new LookupTime(kind, Math.max(millis, leastMillis), Math.max(untilMillis, leastMillis));
     }
 
-    /** For a key that may have seen the tables of another time. If that is much later, the call cannot both have its own and not go back. */
-    LookupTime after(long seenMillis) {
-        if (isBrief(millis, seenMillis)) {
-            return notBefore(seenMillis);
+    /** For tables whose changes were stamped that long after they had been read, which is a little after their sending. */
+    LookupTime onClockAheadBy(long aheadMillis) {
+        if (aheadMillis == 0 || isLatest() || kind == Kind.STAMPED) {
+            return this;
         }
-        return kind == Kind.STAMPED ? this : new LookupTime(kind, millis, Math.max(untilMillis, seenMillis));
+        long shift = aheadMillis + SourceTime.SENDING_MILLIS;
+        return new LookupTime(kind, millis + shift, untilMillis + shift);
+    }
+
+    /** For a key that may have seen the tables of a later time. It keeps those, unless an operator has chosen timestamps. */
+    LookupTime after(long seenMillis) {
+        return kind == Kind.STAMPED && !isBrief(millis, seenMillis) ? this : notBefore(seenMillis);
     }
 }

@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * Its {@link SourceTime}s are all in times of day.
  */
 public final class RangeLookups {
-    /** The time of a timer that would not have fired before now, even if the range had kept up. */
-    static final long NOW = Long.MAX_VALUE;
-
     private final Stage<?, ?> stage;
     private final int stageNumber;
     private final BroadcastCopies copies;
@@ -35,7 +32,6 @@ public final class RangeLookups {
     private final RangeInput input;
     private final @Nullable InputProgress progress;
     private final RecordedTables tables;
-    private final DueTimes dueTimes;
 
     /** The times of the tables that keys have seen, in calls with times of their own and in those without. */
     private final KeyTimes seen;
@@ -43,7 +39,7 @@ public final class RangeLookups {
     private final KeyTimes seenInBackfill;
     private List<BroadcastPast.Lead> leads;
     private long reachedMillis;
-    private long earlyMillis;
+    private final ClockError early = new ClockError();
     private final long inheritedSentAfterMillis;
 
     public RangeLookups(
@@ -65,12 +61,11 @@ public final class RangeLookups {
         this.input = input;
         this.progress = progress;
         this.tables = new RecordedTables(copies.readBy(stage), clock, inherited, createdMillis);
-        this.dueTimes = new DueTimes(copies);
         this.seen = new KeyTimes(past.reachedMillis());
         this.seenInBackfill = new KeyTimes(past.backfillMillis());
         this.leads = past.leads();
         this.reachedMillis = past.reachedMillis();
-        this.earlyMillis = past.earlyMillis();
+        this.early.recall(past.earlyMillis(), clock.nowMillis());
         this.inheritedSentAfterMillis = past.sentAfterMillis();
     }
 
@@ -90,7 +85,7 @@ public final class RangeLookups {
                 leads,
                 seenInBackfill.highestMillis(),
                 sentAfterMillis,
-                earlyMillis,
+                early.millis(),
                 tables.advanceTo(passedMillis)));
     }
 
@@ -103,7 +98,7 @@ public final class RangeLookups {
             @Override
             public <K, V> BroadcastTable.Rows<K, V> of(
                     BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
-                return rows(table, timeOf(sourceOf(records, index)), onRefusal);
+                return rows(table, timeOf(sourceOf(records, index)).onClockAheadBy(tables.aheadMillis()), onRefusal);
             }
         };
     }
@@ -128,34 +123,33 @@ public final class RangeLookups {
         long stamp = records.timestamps()[index];
         SourceTime source = new SourceTime(
                 stamp, sentAfterMillis(), clock.lowestMillis(), joins.stamperOf(records, index, progress));
-        long arrivedBy = stamp + earlyMillis + SourceTime.SENDING_MILLIS;
-        if (earlyMillis == 0
+        long arrivedBy = stamp + early.millis() + SourceTime.SENDING_MILLIS;
+        if (early.millis() == 0
                 || source.isPrompt()
                 || stamp <= tables.sinceMillis()
                 || arrivedBy < source.sentAfterMillis()) {
             return source;
         }
         // A backlog does not show that a timestamp is early, so it counts as early as those before the backlog.
-        return new SourceTime(
-                stamp,
-                Math.max(source.sentAfterMillis(), stamp + SourceTime.SENDING_MILLIS + 1),
-                Math.min(source.readMillis(), arrivedBy),
-                source.stamper());
+        // The doubt is kept brief, so that the later table counts and nobody is asked.
+        long readMillis = Math.min(source.readMillis(), arrivedBy);
+        long sentAfter = Math.max(stamp + SourceTime.SENDING_MILLIS + 1, readMillis - LookupTime.BRIEF_MILLIS);
+        return new SourceTime(stamp, Math.max(source.sentAfterMillis(), sentAfter), readMillis, source.stamper());
     }
 
     SourceTime fromEnvelope(SourceTime source) {
         return joins.involves(stageNumber) ? joins.inTimesOfDay(source) : source;
     }
 
-    /** When a timer would have fired had the range kept up, or {@link #NOW}. */
-    long dueMillisOf(Timer timer) {
-        if (timer.domain() == Timer.Domain.PROCESSING_TIME) {
-            return Math.max(timer.atMillis(), reachedMillis);
-        }
-        return dueTimes.of(timer.atMillis()).orElseGet(this::nextEventMillis);
+    /** A watermark does not say when it would have come had the job kept up, so a timer in event time counts as due now. */
+    SourceTime sourceOf(Timer timer) {
+        return sourceAt(
+                timer.domain() == Timer.Domain.PROCESSING_TIME
+                        ? Math.max(timer.atMillis(), reachedMillis)
+                        : Long.MAX_VALUE);
     }
 
-    SourceTime sourceAt(long dueMillis) {
+    private SourceTime sourceAt(long dueMillis) {
         long readMillis = Math.min(dueMillis, clock.lowestMillis());
         return new SourceTime(Math.min(dueMillis, clock.nowMillis()), readMillis, readMillis, Stamper.OTHER);
     }
@@ -184,7 +178,9 @@ public final class RangeLookups {
         for (BroadcastPast.Lead lead : leads) {
             seenMillis = lead.slice().contains(hash) ? Math.max(seenMillis, lead.reachedMillis()) : seenMillis;
         }
-        return time.notBefore(seenInBackfill.of(hash)).after(seenMillis);
+        return time.onClockAheadBy(tables.aheadMillis())
+                .notBefore(seenInBackfill.of(hash))
+                .after(seenMillis);
     }
 
     /** Says that a call has taken effect which looked at the tables as of a time. */
@@ -199,36 +195,18 @@ public final class RangeLookups {
     }
 
     /** Says that an event has taken effect. */
-    void onEvent(SourceTime source, LookupTime time, long eventMillis) {
+    void onEvent(SourceTime source, LookupTime time) {
         long millis = Math.min(time.millis(), Math.max(source.readMillis(), clock.nowMillis()));
         reachedMillis = Math.max(reachedMillis, millis);
-        if (stage.onTimer() != null) {
-            long watermark = source.stamper() == Stamper.OTHER ? eventMillis : copies.watermarkAfter(eventMillis);
-            if (time.isLatest()) {
-                dueTimes.onEventOfNow(watermark);
-            } else {
-                dueTimes.onEventBehind(watermark, time.untilMillis());
-            }
-        }
         boolean showsItsDelay = !stage.isInternal()
                 && source.stamper() == Stamper.SENDER
                 && source.stampMillis() > tables.sinceMillis()
                 && source.isPrompt()
                 && isRecent(source);
         if (showsItsDelay) {
-            earlyMillis =
-                    source.isStampedEarly() ? Math.max(earlyMillis, source.readMillis() - source.stampMillis()) : 0;
+            long delayMillis = source.readMillis() - source.stampMillis();
+            early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
         }
-    }
-
-    /** Another range's event has made a timer due. That was sent before this range's next one. */
-    private long nextEventMillis() {
-        return input.isEmpty()
-                ? NOW
-                : Math.max(
-                        dueTimes.highestMillis(),
-                        timeOf(sourceOf(input.headBatch().records(), input.headIndex()))
-                                .untilMillis());
     }
 
     private boolean isRecent(SourceTime source) {

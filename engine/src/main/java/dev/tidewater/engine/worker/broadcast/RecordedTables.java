@@ -76,6 +76,15 @@ final class RecordedTables {
         return tables;
     }
 
+    /** The most by which the timestamps of any of the tables run ahead. */
+    long aheadMillis() {
+        long most = 0;
+        for (TableCopy<?, ?> copy : copies) {
+            most = Math.max(most, copy.aheadMillis());
+        }
+        return most;
+    }
+
     /** Every change so far had been made by this time. */
     long latestChangeMillis() {
         long latest = 0;

@@ -48,6 +48,7 @@ final class TableCopy<K, V> {
     private final Refill refill = new Refill();
     private final RevivedRows revived = new RevivedRows();
     private final List<BroadcastPast.Table> unchecked = new ArrayList<>();
+    private final ClockError ahead = new ClockError();
     private @Nullable Load load;
 
     /** Why the last load was given up, until a later one has come to its end. */
@@ -123,6 +124,7 @@ final class TableCopy<K, V> {
 
     /** Tells it what a range that begins has recorded. It checks its rows against that at the next confirmed end. */
     void recall(BroadcastPast.Table recorded) {
+        ahead.recall(recorded.aheadMillis(), clock.nowMillis());
         if (!unchecked.contains(recorded)) {
             unchecked.add(recorded);
         }
@@ -134,23 +136,21 @@ final class TableCopy<K, V> {
     }
 
     BroadcastPast.Table recordAt(long millis, boolean isPresent) {
-        return shown().history.recordAt(table.topic(), shown().topic.id(), millis, isPresent);
+        return shown().history
+                .recordAt(table.topic(), shown().topic.id(), millis, isPresent)
+                .aheadBy(ahead.millis());
     }
 
     BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
-        return shown().history.advance(recorded, millis);
+        return shown().history.advance(recorded, millis).aheadBy(ahead.millis());
     }
 
     long latestChangeMillis() {
         return isShown() ? shown().history.latestMillis() : clock.nowMillis();
     }
 
-    boolean mayHaveChangedBetween(long millis, long laterMillis) {
-        if (isShown() && shown().confirmedMillis >= laterMillis) {
-            return shown().history.mayHaveChangedBetween(millis, laterMillis);
-        }
-        var _ = covers(ports.loop().nanos());
-        return true;
+    long aheadMillis() {
+        return ahead.millis();
     }
 
     private Load shown() {
@@ -258,6 +258,10 @@ final class TableCopy<K, V> {
             boolean isRepeat = row.offset < passedOffsets[row.partition];
             if (!isRepeat) {
                 history.add(revived.include(row) ? row.lostTombstone() : row, clock.highestMillis());
+                if (isFollowing && LookupTime.isBrief(confirmedMillis, clock.highestMillis())) {
+                    long stamp = row.timestampMillis;
+                    ahead.observe(stamp - clock.highestMillis(), stamp - confirmedMillis, clock.nowMillis());
+                }
             }
             apply(row, isRepeat);
             if (revived.include(row) && isCurrent()) {

@@ -85,7 +85,7 @@ final class TableHistory<K, V> {
                 .map(each ->
                         each.prefixAt(isPresent ? each.latest() : each.cutAt(millis, Reading.EARLIEST, NOTHING, false)))
                 .toList();
-        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index));
+        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index), 0);
     }
 
     /** With the version of a later time, if that is another and is whole. */
@@ -97,7 +97,8 @@ final class TableHistory<K, V> {
                 recorded.topicId(),
                 later.isPresent() ? millis : recorded.atMillis(),
                 later.orElse(recorded.prefixes()),
-                RevivedRows.toRecord(index));
+                RevivedRows.toRecord(index),
+                0);
     }
 
     List<Cut> versionAt(long millis, Reading reading, BroadcastPast.Table recorded) {
@@ -107,17 +108,6 @@ final class TableHistory<K, V> {
             cuts.add(partitions.get(i).cutAt(millis, reading, prefix, millis >= recorded.atMillis()));
         }
         return cuts;
-    }
-
-    boolean mayHaveChangedBetween(long millis, long laterMillis) {
-        return partitions.stream().anyMatch(partition -> {
-            Cut first = partition.cutAt(millis, Reading.LATEST, NOTHING, false);
-            return first.offset()
-                            != partition
-                                    .cutAt(laterMillis, Reading.EARLIEST, NOTHING, false)
-                                    .offset()
-                    || (first.offset() == 0 && !first.isWhole());
-        });
     }
 
     /** Empty unless the version is whole. */

@@ -77,8 +77,8 @@ final class VersionChoice<K, V> {
             return rows;
         }
         throw ask(
-                ("%s would give it one row by Kafka's timestamps, and another by the order of arrival. Either a timestamp is not the time"
-                                + " of sending, or its key has seen a later table already. To give each call the rows of its timestamp, even if its key then goes"
+                ("%s would give it one row by Kafka's timestamps, and another by the order of arrival. A timestamp is not the time"
+                                + " of sending. To give each call the rows of its timestamp, even if its key then goes"
                                 + " back to an older table: %s. To give each the latest rows: %s")
                         .formatted(topic, commandFor(JoinOrder.STAMPS), commandFor(JoinOrder.ARRIVAL)));
     }

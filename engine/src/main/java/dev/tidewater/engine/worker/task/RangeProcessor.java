@@ -580,7 +580,7 @@ public final class RangeProcessor {
         boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
-                window.headCall().lookups().onEventAccepted(window.headCall().timestampMillis());
+                window.headCall().lookups().onEventAccepted();
                 yield accept(key, null);
             }
             case Outcome.Waits _ -> false;
@@ -681,10 +681,6 @@ public final class RangeProcessor {
             return skipOrBlock(key, due.get());
         }
         Outcome outcome = window.fire(key, due.get(), nowMillis);
-        if (!(outcome instanceof Outcome.Waits) && window.headCall().lookups().wasTooEarlyFor(timer)) {
-            window.onBlocked();
-            return true;
-        }
         switch (outcome) {
             case Outcome.Done _, Outcome.Late _ -> {
                 if (!keepsWhatWasGivenUp(due.get())) {
