@@ -40,3 +40,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A controller that has gone after a change of the graph stays in `status` as "no answer", which may hold back the feature level.
 - `Proposer.drain` plans over workers that have had SIGTERM.
 - An exception in a remedy's assessment still ends the leader if it comes in a later answer from Kafka.
+- A job that is created with a graph version still has [TW3](bug-TW3-lookups-before-the-first-worker.md). `Stages.newLookups` takes any version for a changed graph, whose new stages must not go by the job's creation.
