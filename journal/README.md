@@ -72,6 +72,10 @@ Language models did all this work. Where a page says tester, reviewer, reader or
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
+- [Late records take their turns at windows and joins too](decisions/late-records-take-turns.md)
+- [Recording the schema id of an output's keys](decisions/recording-key-ids.md)
+- [The check of twins](decisions/the-check-of-twins.md)
+- [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
 - [Work that ends a backlog needs nothing that the backlog has used up](decisions/stalls-and-backlogs.md)
 
 ## Speed
@@ -624,5 +628,25 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [KN26](bugs/bug-KN26-turns-put-off-the-switch.md). Ownership did not switch at once
 - [MV6](bugs/bug-MV6-full-cache-waits-for-a-paced-copy.md). A new owner with a full cache waited for the paced copy
 - [PD2](bugs/bug-PD2-broker-restart-stops-a-join.md). An orderly restart of a broker stops a `join` until an operator answers
+- [BV1](bugs/bug-BV1-listing-a-busy-broadcast-table.md). A job that lists a busy broadcast table falls behind for good
+- [BV2](bugs/bug-BV2-an-overdue-timer-stops-lookups.md). A timer in processing time stops broadcast lookups after an outage
+- [BV3](bugs/bug-BV3-a-window-sees-an-old-table.md). A window that closes long after a pause sees an old broadcast table
+- [BV4](bugs/bug-BV4-replaced-rows-keep-decoded-values.md). Replaced rows of a broadcast table keep their decoded values and exhaust the heap
+- [BV5](bugs/bug-BV5-refilled-table-that-keeps-growing.md). A broadcast table that was created again is never shown if it keeps gaining keys
+- [BV6](bugs/bug-BV6-a-wrong-clock-in-a-backlog.md). With a steadily wrong clock, a backlog misses broadcast changes
+- [BV7](bugs/bug-BV7-no-history-after-several-passes.md). After a broadcast table is loaded in several passes, any restart stops the job
+- [BV8](bugs/bug-BV8-a-lookup-behind-a-key-by-stops.md). A broadcast lookup behind a `keyBy` stops after an outage
+- [CV1](bugs/bug-CV1-second-step-back.md). A second step back of the clock undid a confirmed rescale
+- [KV1](bugs/bug-KV1-two-key-types-one-id.md). Two key types of one output got the same schema id
+- [KV2](bugs/bug-KV2-equal-protobuf-defaults.md). A proto2 input waited although its defaults were equal
+- [KV3](bugs/bug-KV3-import-crashes-with-bootstrap.md). An import with two starts and `--bootstrap` crashed
+- [KV4](bugs/bug-KV4-imported-join-has-no-rows.md). An import took a new join on a table that had been read
+- [KV5](bugs/bug-KV5-imported-stream-skips-a-load.md). An imported stream did not wait for a new table
+- [KV7](bugs/bug-KV7-outputs-share-a-key-codec.md). Outputs that shared a key codec stalled the job, or moved its keys
+- [TW3](bugs/bug-TW3-lookups-before-the-first-worker.md). Events from before a job's first worker see later broadcast rows
+- [TW5](bugs/bug-TW5-deposed-leader-takes-another-range.md). A deposed leader crashed on its successor's checkpoints
+- [WV1](bugs/bug-WV1-early-requests-and-broadcast-tables.md). With a broadcast table, timers that asked early repeated their requests
+- [WV2](bugs/bug-WV2-correction-from-a-chained-window.md). A correction overtook its closing result if its window was chained to a `reduce`
+- [WV3](bugs/bug-WV3-held-correction-past-its-lateness.md). A held correction got a turn beyond its allowed lateness
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).
