@@ -11,7 +11,6 @@ import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
-import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
@@ -29,7 +28,6 @@ public final class RangeLookups {
     private final BroadcastCopies copies;
     private final Joins joins;
     private final JobClock clock;
-    private final RangeInput input;
     private final @Nullable InputProgress progress;
     private final RecordedTables tables;
 
@@ -48,7 +46,6 @@ public final class RangeLookups {
             BroadcastCopies copies,
             Joins joins,
             JobClock clock,
-            RangeInput input,
             @Nullable InputProgress progress,
             Optional<BroadcastPast> inherited,
             long createdMillis) {
@@ -58,7 +55,6 @@ public final class RangeLookups {
         this.copies = copies;
         this.joins = joins;
         this.clock = clock;
-        this.input = input;
         this.progress = progress;
         this.tables = new RecordedTables(copies.readBy(stage), clock, inherited, createdMillis);
         this.seen = new KeyTimes(past.reachedMillis());

@@ -28,7 +28,6 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.StateAccess;
-import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.ArrayDeque;
@@ -145,7 +144,7 @@ public final class Stages {
     }
 
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
-    public @Nullable RangeLookups newLookups(Checkpoint start, RangeInput input, @Nullable InputProgress progress) {
+    public @Nullable RangeLookups newLookups(Checkpoint start, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
         boolean isNew = layout.graph().isEmpty() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)
@@ -155,7 +154,6 @@ public final class Stages {
                         broadcasts,
                         joins,
                         clock,
-                        input,
                         progress,
                         start.broadcastPast(),
                         isNew ? layout.createdMillis() : 0)

@@ -411,7 +411,7 @@ public final class RangeTask implements Participant {
                         start,
                         workshop.facilities().ports().witness());
         RangeInput all = merged == null ? input : merged;
-        RangeLookups lookups = workshop.stages().newLookups(start, all, progress);
+        RangeLookups lookups = workshop.stages().newLookups(start, progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
                 workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
