@@ -234,9 +234,13 @@ public final class ExactlyOnceChecker {
 
         Allowance(long records) {
             this.records = records;
-            published
-                    .values()
-                    .forEach(series -> settled.addAll(series.subList(0, (int) Math.max(0, series.size() - records))));
+            for (List<Object> series : published.values()) {
+                // A result that Kafka has lost follows nothing until it is published again.
+                List<Object> kept = series.stream()
+                        .filter(result -> lostCopies.getOrDefault(result, 0) == 0)
+                        .toList();
+                settled.addAll(kept.subList(0, (int) Math.max(0, kept.size() - records)));
+            }
             oracle.histories()
                     .forEach(history ->
                             events.put(history.key(), history.versions().size()));
