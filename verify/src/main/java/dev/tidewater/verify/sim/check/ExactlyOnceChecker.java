@@ -240,6 +240,10 @@ public final class ExactlyOnceChecker {
                         .filter(result -> lostCopies.getOrDefault(result, 0) == 0)
                         .toList();
                 settled.addAll(kept.subList(0, (int) Math.max(0, kept.size() - records)));
+                series.stream()
+                        .limit(Math.max(0, series.size() - records))
+                        .filter(result -> lostCopies.getOrDefault(result, 0) > 0)
+                        .forEach(settled::add);
             }
             oracle.histories()
                     .forEach(history ->
