@@ -16,4 +16,4 @@ No order empties a join whose two sides come from one stage: reading on for the 
 
 A savepoint cannot be emptied. A restore already refuses other stages, another wiring and another format between stages, so it needed no new rule.
 
-`graphs.pml` models neither held records nor closing offsets. `ClosingCutTest` and its planted bugs cover them.
+`closing.pml` models held events and closing offsets. It was written after the code, and found nothing new. `ClosingCutTest` and its planted bugs cover the code.
