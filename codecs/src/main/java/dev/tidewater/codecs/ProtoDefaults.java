@@ -15,8 +15,7 @@ final class ProtoDefaults {
 
     /** Whether the sender means a value by that, and the job would read another. */
     static boolean differ(FieldDescriptor own, FieldDescriptorProto theirs, Declared owner, ProtoMessages sender) {
-        boolean omitsZero = owner.isProto3() && !theirs.getProto3Optional();
-        if (!(theirs.hasDefaultValue() || omitsZero)
+        if (!(theirs.hasDefaultValue() || owner.omitsZero(theirs))
                 || theirs.hasOneofIndex()
                 || theirs.getLabel() == FieldDescriptorProto.Label.LABEL_REPEATED
                 || own.isRepeated()) {

@@ -30,7 +30,16 @@ final class ProtoMessages {
     private static final Pattern BASE64 = Pattern.compile("[A-Za-z0-9+/]++=*+");
 
     /** @param fullName begins with a dot */
-    record Declared(String fullName, DescriptorProto message, boolean isProto3) {
+    record Declared(String fullName, DescriptorProto message, FileDescriptorProto file) {
+        /** Whether the sender leaves out a zero that it has set. */
+        boolean omitsZero(FieldDescriptorProto field) {
+            return switch (file.getSyntax()) {
+                case "proto3" -> !field.getProto3Optional();
+                case ProtoText.EDITIONS -> ProtoPresence.isImplicit(field, file);
+                default -> false;
+            };
+        }
+
         Optional<FieldDescriptorProto> field(int number) {
             return message.getFieldList().stream()
                     .filter(field -> field.getNumber() == number)
@@ -129,16 +138,15 @@ final class ProtoMessages {
     private String add(FileDescriptorProto file) {
         String itsScope = file.getPackage().isEmpty() ? "" : "." + file.getPackage();
         file.getEnumTypeList().forEach(each -> enums.put(itsScope + "." + each.getName(), each));
-        file.getMessageTypeList()
-                .forEach(each -> add(each, itsScope, file.getSyntax().equals("proto3")));
+        file.getMessageTypeList().forEach(each -> add(each, itsScope, file));
         return itsScope;
     }
 
-    private void add(DescriptorProto message, String outer, boolean isProto3) {
+    private void add(DescriptorProto message, String outer, FileDescriptorProto file) {
         String name = outer + "." + message.getName();
-        messages.put(name, new Declared(name, message, isProto3));
+        messages.put(name, new Declared(name, message, file));
         message.getEnumTypeList().forEach(each -> enums.put(name + "." + each.getName(), each));
-        message.getNestedTypeList().forEach(each -> add(each, name, isProto3));
+        message.getNestedTypeList().forEach(each -> add(each, name, file));
     }
 
     private static void list(

@@ -18,6 +18,9 @@ import java.util.regex.Pattern;
 
 /** Reads the messages and fields of a {@code .proto} file that a registry has accepted. {@code protobuf-java} has no parser for that. */
 final class ProtoText {
+    /** The syntax in the descriptor of a file that has an edition. */
+    static final String EDITIONS = "editions";
+
     /** Comments and strings come first, so that no brace in them counts. */
     private static final Pattern TOKEN = Pattern.compile(
             "//[^\\n]*+|(?s:/\\*.*?\\*/)|\"(?:[^\"\\\\]++|\\\\.)*+\"|'(?:[^'\\\\]++|\\\\.)*+'|[\\w.]++|[^\\s\\uFEFF]");
@@ -65,6 +68,8 @@ final class ProtoText {
             String token = tokens.next();
             if (token.equals("}")) {
                 return;
+            } else if (token.equals("{") && String.join(" ", statement).endsWith(" features =")) {
+                appendUpToClosingBrace(statement);
             } else if (token.equals("{") && statement.lastIndexOf("[") > statement.lastIndexOf("]")) {
                 // The value of a field's option.
                 readBlock(DescriptorProto.newBuilder());
@@ -74,6 +79,19 @@ final class ProtoText {
             } else if (token.equals(";")) {
                 statements.accept(String.join(" ", statement));
                 statement.clear();
+            } else {
+                statement.add(token);
+            }
+        }
+    }
+
+    private void appendUpToClosingBrace(List<String> statement) {
+        while (tokens.hasNext()) {
+            String token = tokens.next();
+            if (token.equals("}")) {
+                return;
+            } else if (token.equals("{")) {
+                appendUpToClosingBrace(statement);
             } else {
                 statement.add(token);
             }
@@ -128,7 +146,12 @@ final class ProtoText {
                                 ? defaultOf(given.group("text"), added.getType())
                                 : given.group("word").replace(" ", ""));
             }
+            ProtoPresence.read(statement, added);
             message.addField(added);
+        } else if (statement.startsWith("edition = ")) {
+            file.setSyntax(EDITIONS);
+        } else if (statement.startsWith("option features")) {
+            ProtoPresence.read(statement, file);
         } else if (statement.matches("syntax = .proto3.")) {
             file.setSyntax("proto3");
         } else if (addsImplied && map.matches()) {

@@ -78,7 +78,7 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
 
     // Off by default, since it would cut a sender's list to its last element. Turn it on when a record waits with its
     // name, and the sender has no list. See journal/bugs/bug-GL7-list-read-as-its-last-element.md.
-    /** Says that a sender joins messages end to end, so that a field may come twice in a row and the last counts. */
+    /** Says that a sender joins messages end to end, so that the last value of a field or a {@code oneof} counts. */
     public ProtobufCodec<T> withMergedMessages() {
         return new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, true, isForKeys);
     }
@@ -202,6 +202,13 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
                     "The field " + doubts.repeated().get()
                             + " has several values, and the job would keep one. Upgrade the job:"
                             + " make it repeated if the sender has a list, or else add withMergedMessages() to its ProtobufCodec");
+        }
+        if (doubts.rivalled().isPresent() && !readsMergedMessages) {
+            throw RegistryFraming.inDoubt(
+                    bytes[offset],
+                    "Two fields of the oneof " + doubts.rivalled().get()
+                            + " are set, and the job would keep one. Upgrade the job:"
+                            + " take them out of the oneof if the sender has done so, or else add withMergedMessages() to its ProtobufCodec");
         }
         Optional<String> doubted = doubts.fiveBytes();
         if (doubted.isPresent() && !readsFiveByteNegatives) {

@@ -25,6 +25,7 @@ final class ProtobufInputs {
     private final HeapBudget heap = HeapBudget.ofAnInput();
     private Optional<String> doubted = Optional.empty();
     private Optional<String> repeated = Optional.empty();
+    private Optional<String> rivalled = Optional.empty();
     private boolean hasUnknownConstant;
 
     /**
@@ -32,9 +33,14 @@ final class ProtobufInputs {
      *
      * @param fiveBytes the name of a field whose five bytes may be a negative {@code int32}, which only a schema tells from a large number
      * @param repeated the name of a single field that came twice in a row, as a sender's list does
+     * @param rivalled the name of a {@code oneof} of which two fields came
      * @param hasUnknownConstant whether one of the job's enums lacks a number that was sent
      */
-    record Doubts(Optional<String> fiveBytes, Optional<String> repeated, boolean hasUnknownConstant) {}
+    record Doubts(
+            Optional<String> fiveBytes,
+            Optional<String> repeated,
+            Optional<String> rivalled,
+            boolean hasUnknownConstant) {}
 
     private ProtobufInputs(CodedInputStream in) {
         this.in = in;
@@ -44,7 +50,7 @@ final class ProtobufInputs {
     static Doubts check(Map<Integer, Field> fields, byte[] bytes, int offset, int length) throws IOException {
         ProtobufInputs input = new ProtobufInputs(CodedInputStream.newInstance(bytes, offset, length));
         input.walk(fields, 0);
-        return new Doubts(input.doubted, input.repeated, input.hasUnknownConstant);
+        return new Doubts(input.doubted, input.repeated, input.rivalled, input.hasUnknownConstant);
     }
 
     private void walk(Map<Integer, Field> fields, int depth) throws IOException {
@@ -70,8 +76,7 @@ final class ProtobufInputs {
                 }
                 if (!field.rivals().isEmpty()) {
                     if (field.rivals().intersects(seen)) {
-                        throw new MisreadException("a record sets two fields of the job's oneof "
-                                + field.read().getContainingOneof().getFullName());
+                        onRival(field);
                     }
                     seen.set(field.read().getIndex());
                 }
@@ -104,6 +109,14 @@ final class ProtobufInputs {
                         + field.read().getFullName() + ", for which the job has another default");
             }
         }
+    }
+
+    private void onRival(Field field) {
+        String oneof = field.read().getContainingOneof().getFullName();
+        if (field.isDeclared()) {
+            throw new MisreadException("a record sets two fields of the job's oneof " + oneof);
+        }
+        rivalled = Optional.of(oneof);
     }
 
     private void walkValue(Field field, int depth) throws IOException {

@@ -93,7 +93,7 @@ final class ProtobufResolution {
                             declared.isPresent(),
                             isRepeated,
                             within,
-                            written.map(owner -> rivalsOf(field, owner)).orElseGet(BitSet::new),
+                            rivalsOf(field, written),
                             theirs.filter(it -> ProtoDefaults.differ(field, it, written.get(), sender))
                                     .isPresent()));
             if (written.isPresent()) {
@@ -140,11 +140,12 @@ final class ProtobufResolution {
         return List.of(letters, letters.replaceFirst("^" + lettersOf(itsEnum) + "(?=.)", ""));
     }
 
-    private static BitSet rivalsOf(FieldDescriptor field, Declared written) {
+    private static BitSet rivalsOf(FieldDescriptor field, Optional<Declared> written) {
         BitSet rivals = new BitSet(0);
         if (field.getContainingOneof() != null) {
             field.getContainingOneof().getFields().stream()
-                    .filter(other -> written.canSetBoth(field.getNumber(), other.getNumber()))
+                    .filter(other -> written.map(owner -> owner.canSetBoth(field.getNumber(), other.getNumber()))
+                            .orElse(!other.equals(field)))
                     .forEach(other -> rivals.set(other.getIndex()));
         }
         return rivals;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto.ReservedRange;
+import com.google.protobuf.DescriptorProtos.FeatureSet.FieldPresence;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileOptions;
@@ -21,6 +22,7 @@ import com.google.protobuf.Struct;
 import com.google.protobuf.Value;
 import dev.tidewater.api.Codec;
 import dev.tidewater.codecs.ProtobufCodec.UnknownKeyFields;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -176,6 +178,53 @@ class ProtobufInputsTest {
         assertThat(read(values, framed(apart, "002001")).getBoolValue()).isTrue();
         assertThat(read(values, framed(together, "001a01612001")).getBoolValue())
                 .isTrue();
+    }
+
+    @Test
+    void withNoSchemaTheyWaitUntilTheJobHasSaidThatTheLastCounts() {
+        byte[] both = HexFormat.of().parseHex("1a01612001");
+        ProtobufCodec<Value> values = ProtobufCodec.of(Value.parser());
+
+        assertWaits(values, both, "withMergedMessages()");
+        assertThat(read(values.withMergedMessages(), both).getBoolValue()).isTrue();
+        assertThat(read(values, HexFormat.of().parseHex("2001")).getBoolValue()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            option features.field_presence = IMPLICIT;      | ''                                        | true
+            option features = { field_presence: IMPLICIT }; | ''                                        | true
+            ''                                              | [features.field_presence = IMPLICIT]      | true
+            ''                                              | [features = { field_presence: IMPLICIT }] | true
+            option features.field_presence = IMPLICIT;      | [features.field_presence = EXPLICIT]      | false
+            option features.enum_type = CLOSED;             | ''                                        | false
+            """)
+    void aZeroThatAnEditionLeavesOutIsNotReadAsTheJobsDefault(String ofFile, String ofField, boolean waits) {
+        Codec<FileOptions> options = ProtobufCodec.of(FileOptions.parser()).in(registry);
+        String schema = "edition = '2023'; %s message FileOptions { bool cc_enable_arenas = 31 %s; }";
+        byte[] record = framed(registry.register("s", PROTOBUF, schema.formatted(ofFile, ofField)), "00");
+
+        if (waits) {
+            assertWaits(options, record, "another default");
+        } else {
+            assertThat(read(options, record).hasCcEnableArenas()).isFalse();
+        }
+    }
+
+    @Test
+    void norIsItIfTheRegistryGivesADescriptor() {
+        FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder().setSyntax("editions");
+        file.getOptionsBuilder().getFeaturesBuilder().setFieldPresence(FieldPresence.IMPLICIT);
+        file.addMessageTypeBuilder()
+                .setName("FileOptions")
+                .addFieldBuilder()
+                .setName("cc_enable_arenas")
+                .setNumber(31)
+                .setType(FieldDescriptorProto.Type.TYPE_BOOL);
+        int id = registry.register(
+                "s", PROTOBUF, Base64.getEncoder().encodeToString(file.build().toByteArray()));
+
+        assertWaits(ProtobufCodec.of(FileOptions.parser()).in(registry), framed(id, "00"), "another default");
     }
 
     @Test
