@@ -413,8 +413,8 @@ public final class Stage<K, V> {
         }
 
         /**
-         * Is given each event that goes to the {@linkplain EventTime#lateTo late topic}, with the earliest timestamp that is not
-         * late. This is how a table's late changes reach its joins. If there are several such functions, each is called in turn, with objects of its own.
+         * Is given each event that goes to the {@linkplain EventTime#lateTo late topic}, with the earliest timestamp that is neither
+         * behind the watermark nor before its own. This is how a table's late changes reach its joins. If there are several such functions, each is called in turn, with objects of its own.
          */
         public Builder<K, V> onLate(KeyedFunction<K, V> onLate) {
             parts.onLate =

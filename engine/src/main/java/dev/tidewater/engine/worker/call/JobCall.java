@@ -647,8 +647,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
-        EventTime<V> time = stage.eventTime();
-        if (time != null && time.lateTopic() != null && watermark.hasReached(time.tooLateFrom(timestampMillis))) {
+        if (isTooLate(batch)) {
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
                     // The last function may have changed them.
@@ -658,7 +657,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 boolean keepsItsTime = versionLoads != null
                         && batch.offsets()[index] < versionLoads.endOf(partition)
                         && i == stage.onLate().size() - 1;
-                timestampMillis = keepsItsTime ? timestampMillis : watermark.millis() + 1;
+                // By its own partition's watermark, it could come after what its key has since sent to a new one.
+                timestampMillis = keepsItsTime ? timestampMillis : Math.max(timestampMillis, watermark.millis() + 1);
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;
@@ -668,6 +668,17 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
             stage.function().process(decodedKey, value, this);
         }
         return true;
+    }
+
+    /** A range that reads several partitions has the lowest of their watermarks, which depends on timing. The event's own does not. */
+    private boolean isTooLate(Records batch) {
+        EventTime<V> time = stage.eventTime();
+        if (time == null || time.lateTopic() == null) {
+            return false;
+        }
+        long limitMillis = time.tooLateFrom(timestampMillis);
+        return watermark.hasReached(limitMillis)
+                || places.placeOf(batch, index, watermark).watermark().hasReached(limitMillis);
     }
 
     private Outcome callForTimer(CachedKey ofKey, Timer due) throws Exception {

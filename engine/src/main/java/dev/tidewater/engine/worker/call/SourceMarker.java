@@ -42,7 +42,7 @@ final class SourceMarker {
         if (!isLate && generation == 0) {
             return Optional.empty();
         }
-        // A range with several partitions may let through what is too late for its own, and its windows must last.
+        // A stage with no late topic lets through what is too late, and its windows must last.
         long metMillis =
                 isLate ? Math.min(place.watermark().millis(), time.tooLateFrom(millis) - 1) : SourceMark.ON_TIME;
         int keyLength = records.keyLengths()[index];

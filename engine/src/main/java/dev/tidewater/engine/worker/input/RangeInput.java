@@ -56,6 +56,12 @@ public sealed interface RangeInput extends SourcePlace.Finder permits InputQueue
         return new SourcePlace(ofRange, 0);
     }
 
+    /** That of the head's own partition, if it is ahead of the range's. It may cost a call of the job's function. */
+    default long watermarkMetByHead() {
+        SourcePlace place = placeOf(headBatch().records(), headIndex(), lazyWatermark());
+        return Math.max(watermark(), place.watermark().millis());
+    }
+
     /** The watermark once all that is queued has been processed. */
     long readWatermark();
 

@@ -584,7 +584,8 @@ public final class RangeProcessor {
                 yield accept(key, null);
             }
             case Outcome.Waits _ -> false;
-            case Outcome.Late _ -> rejectsOfHead().addLate(records, index, input.watermark()) && accept(key, null);
+            case Outcome.Late _ ->
+                rejectsOfHead().addLate(records, index, input.watermarkMetByHead()) && accept(key, null);
             case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
             case Outcome.Rejected(String reason) ->
                 reject(
