@@ -7,7 +7,6 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SourceMark;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import java.util.Optional;
  * times and then of their offsets at the source, each in a call that has its timestamp and its mark.
  *
  * <p>They lie in the order's maps under a time that no record can have, so a job's declared states are the same at every feature level.
+ * Their timers give that order. The map sorts them by origin, so that a record finds those of its own without reading the others.
  */
 final class MarkedRecords<V> {
     /** Begins a note of the mark of a record that waits among the unmarked. */
@@ -58,13 +58,15 @@ final class MarkedRecords<V> {
         }
         long limitMillis = mark.isLate() ? mark.metMillis() : context.timestampMillis() - 1;
         List<Map.Entry<byte[], V>> overtaken = new ArrayList<>();
-        from(limitMillis + 1, context).forEachRemaining(entry -> {
-            if (mark.followsAcrossGrowth(Ticket.read(entry.getKey()).mark())) {
-                overtaken.add(entry);
-            }
-        });
+        for (int generation = 0; generation < mark.generation(); generation++) {
+            context.state(records)
+                    .scan(
+                            TicketKeys.firstMovable(mark.origin(), generation, limitMillis + 1),
+                            TicketKeys.firstMovable(mark.origin(), generation, Long.MAX_VALUE))
+                    .forEach(overtaken::add);
+        }
         for (Map.Entry<byte[], V> entry : overtaken) {
-            Ticket old = Ticket.read(entry.getKey());
+            Ticket old = TicketKeys.read(entry.getKey());
             long dueMillis = Math.max(old.ownMillis(), limitMillis);
             context.state(records).remove(entry.getKey());
             context.timers().cancel(old.toTimer(tagStart));
@@ -85,11 +87,12 @@ final class MarkedRecords<V> {
         if (!ticket.redeem(timer, context)) {
             return Optional.empty();
         }
-        byte[] name = ticket.toBytes();
+        byte[] name = TicketKeys.of(ticket);
         // It is missing only if an upgrade has abandoned the state.
         Optional<V> value = Optional.ofNullable(context.state(records).get(name));
         context.state(records).remove(name);
-        if (!from(ticket.dueMillis(), context).hasNext()) {
+        // The keys before this one come second, since a scan of them may pass many that are deleted.
+        if (!holdsAny(name, TicketKeys.end(), context) && !holdsAny(TicketKeys.start(), name, context)) {
             context.state(counts).remove(Ticket.NO_INSTANT);
         }
         return value;
@@ -116,7 +119,7 @@ final class MarkedRecords<V> {
     }
 
     private void store(Ticket ticket, V value, Context context) {
-        context.state(records).put(ticket.toBytes(), value);
+        context.state(records).put(TicketKeys.of(ticket), value);
         context.timers().set(ticket.toTimer(tagStart));
     }
 
@@ -128,9 +131,7 @@ final class MarkedRecords<V> {
                 .array();
     }
 
-    private Iterator<Map.Entry<byte[], V>> from(long dueMillis, Context context) {
-        return context.state(records)
-                .scan(Ticket.startOf(dueMillis), Ticket.startOf(Long.MAX_VALUE))
-                .iterator();
+    private boolean holdsAny(byte[] from, byte[] until, Context context) {
+        return context.state(records).scan(from, until).first().isPresent();
     }
 }

@@ -22,12 +22,12 @@ record Ticket(long dueMillis, SourceMark mark, long number, long ownMillis) {
         return read(HexFormat.of().parseHex(timer.tag().substring(tagStart.length())));
     }
 
-    static Ticket read(byte[] bytes) {
+    private static Ticket read(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES);
         return new Ticket(in.getLong() ^ Long.MIN_VALUE, SourceMark.readFrom(in), in.getLong(), in.getLong());
     }
 
-    static byte[] startOf(long dueMillis) {
+    private static byte[] startOf(long dueMillis) {
         return ByteBuffer.allocate(2 * Long.BYTES)
                 .put(Codecs.LONG.encode(NO_INSTANT))
                 .putLong(dueMillis ^ Long.MIN_VALUE)

@@ -69,9 +69,4 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
     public boolean isLate() {
         return metMillis != ON_TIME;
     }
-
-    /** Whether this event's key had sent the other before a growth moved it to another partition. */
-    public boolean followsAcrossGrowth(SourceMark other) {
-        return origin == other.origin && generation > other.generation;
-    }
 }

@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -171,6 +172,26 @@ class ErasureInputsTest {
 
     @Test
     void afterAGrowthAJoinAsOfDoesNotReadAllItsLateRecordsForEachThatArrives() {
+        assertFewReadsAfter(job -> {
+            job.grow();
+            job.sendAll(job.keyIn(0, 0), 900);
+            IntStream.range(500, 700).forEach(millis -> job.send(job.keyIn(0, 0), "" + millis));
+            job.pass(2);
+        });
+    }
+
+    @Test
+    void norIfTheGrowthHasMovedTheKeyThatSentThem() {
+        assertFewReadsAfter(job -> {
+            job.cluster.workers().forEach(worker -> worker.kill());
+            job.sendAll(job.keyIn(0, 0), 900);
+            IntStream.range(500, 700).forEach(millis -> job.send(job.keyIn(1, 0), "" + millis));
+            job.grow();
+            job.cluster.workers().forEach(job.cluster::boot);
+        });
+    }
+
+    private static void assertFewReadsAfter(Consumer<Erasing> growAndSendLateRecords) {
         AtomicInteger reads = new AtomicInteger();
         Codec<String> counted = new Codec<>() {
             @Override
@@ -191,15 +212,12 @@ class ErasureInputsTest {
                 .to(StagedCounts.COUNTS);
         Erasing job = new Erasing(pipeline.job()) {};
         job.startOneWorker();
-        job.grow();
-        job.sendAll(job.keyIn(0, 0), 900);
-        IntStream.range(500, 700).forEach(millis -> job.send(job.keyIn(0, 0), "" + millis));
-        job.pass(2);
+        growAndSendLateRecords.accept(job);
         IntStream.range(100, 300).forEach(millis -> job.send(job.keyIn(1, 0), "" + millis));
         job.closeAll();
 
         assertThat(job.counts()).hasSize(401);
-        KnownBug.expectFailure("WV4", "less than", () -> assertThat(reads).hasValueLessThan(401 * 20));
+        assertThat(reads).hasValueLessThan(401 * 20);
     }
 
     private static void echo(Flow<String, String> events, Table<String, String> customers) {
