@@ -21,5 +21,12 @@ until it has closed. See [the decision](../decisions/late-records-take-turns.md)
 The join dates such a change back for all the records that it still holds. A job that keeps up has joined some of those before the change was sent, so the only answer that is the same in every run is that none sees it.
 
 We tried that. It gave equal answers, but two of the three right prices in `TariffsTest.aBackfillFindsEveryVersionOfASnapshotInKeyOrder` became "none": a snapshot that is written after the job began is late as a whole.
-So the attempt was undone. Left to try: date a change back only if idleness has moved the watermark that it met, which checkpoints do not record.
+So the attempt was undone.
+
+We then tried dating a change back only once idleness had moved a watermark. The trial kept that fact in memory, where no crash of the test kit could lose it, in place of a new field of checkpoints.
+It too gave equal answers, and lost the same two prices, in calm as well as with moves or crashes. The snapshot's rows are late because of the rows before them, and idleness has no part in that. So it was undone as well.
+
+**Two runs look alike.** A record of the time 50 has no row, and both watermarks have passed 50. In one run no row ever comes, and the join must give "none". In the other, the rest of a snapshot is sent a moment later, with a row of the time 10.
+A job that keeps up has read the same in both, so it gives "none" in both. A job that is behind can agree with it only by ignoring a row that it has, which makes today's right backfills wrong.
+
 `LateTurnsTest.aLateChangeOfATableThatMayGoIdleCountsForTheSameRecordsWhicheverTopicIsAhead` is expected to fail.

@@ -1,22 +1,24 @@
-# WV4. After a growth, `joinAsOf` takes quadratic time for a key with many late records
+# WV4. After a growth, `joinAsOf` took quadratic time for a key with many late records
 
-**Open.** Once its input has gained a partition, `joinAsOf` all but stops for a key that has thousands of late records waiting. Its results stay right.
+**Fixed.** No release had it, and no result was wrong.
 
-Found in an outside test of ec694b365, which caused it. No release had it.
+Found in an outside test of ec694b365, which caused it.
 
 **How it showed.** One key had 30,000 late records from one partition, and then 30,000 on time from a new one. There were 1,286 results after 62 s.
 
-**Cause.** The join makes late events wait for their turns. So each record of a new partition searches all that wait for those of its own origin, in `MarkedRecords.keepAheadOf`.
+**Cause.** The join makes late events wait for their turns. So each record of a new partition searched all that wait for those of its own origin, in `MarkedRecords.keepAheadOf`. `erasedBy` shares that code.
 
-By its code, `erasedBy` makes the same search.
+**Fix.** Timers give the waiting records their order, so the map need not. `TicketKeys` sorts them by origin, generation and turn, and sets apart those that can move no further. A record now reads only those that it moves.
+Only feature level 2 stores such records.
 
-**Tried.** We undid the wait in two ways. Both reopened [TW1](bug-TW1-late-records-behind-a-join-as-of.md), and each gave another wrong answer, so neither was kept.
+**Wrong guesses.** We first undid the wait in two ways. Both reopened [TW1](bug-TW1-late-records-behind-a-join-as-of.md), and each gave another wrong answer.
 
 | a late event waits | failure |
 | --- | --- |
 | with a ticket for its own time | Its key's later records overtook it after a growth, in `ErasureInputsTest`. |
 | among the other records, with its mark noted | The case above took 6 s, but a later erasure's calls depended on timing, in `LateErasureTest`. |
 
-**Left to try.** Store an index of the waiting records by origin, and search only if the record's origin has one of an earlier generation. That is a new stored format.
+**Test.** `ErasureInputsTest.afterAGrowthAJoinAsOfDoesNotReadAllItsLateRecordsForEachThatArrives` and `norIfTheGrowthHasMovedTheKeyThatSentThem`. Without the fix, each decodes over 40,000 values for 401 records.
+On real processes, a case like the first gave 1 result in 62 s on 304bd8cc0, and all 60,008 in 4 s with the fix. That is one run of each.
 
-**Test.** `ErasureInputsTest.afterAGrowthAJoinAsOfDoesNotReadAllItsLateRecordsForEachThatArrives` is expected to fail.
+**Cost.** A record of a gained partition begins one scan for each growth before it, where it began one in all. A waiting record's key is 7 bytes shorter. Neither depends on the number of workers or output partitions.

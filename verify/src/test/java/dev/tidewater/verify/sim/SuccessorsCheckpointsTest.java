@@ -11,6 +11,8 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +27,7 @@ class SuccessorsCheckpointsTest extends StagedCounts {
 
     @Test
     void aLeaderTakesNoCheckpointThatNamesItsEpochWithAnotherRange() {
-        cluster.tap((_, ports) -> ports.withNetwork(new Copying(ports.network())));
+        cluster.tap((machine, ports) -> ports.withNetwork(new Copying(ports.network(), machine)));
         startAndCountTwo();
         cluster.ensureWorkers(2);
         pass(10);
@@ -55,7 +57,7 @@ class SuccessorsCheckpointsTest extends StagedCounts {
     private static Range narrowed(Range range) {
         return new Range(
                 range.partition(),
-                new Slice(range.slice().from() + 1, range.slice().until()));
+                new Slice(range.slice().from() + 1, range.slice().until() - 1));
     }
 
     private static Object withOtherRangesInItsFields(Object record) {
@@ -74,8 +76,10 @@ class SuccessorsCheckpointsTest extends StagedCounts {
 
     private final class Copying implements Network {
         private final Network network;
+        private final Machine machine;
 
-        Copying(Network network) {
+        Copying(Network network, Machine machine) {
+            this.machine = machine;
             this.network = network;
         }
 
@@ -84,8 +88,11 @@ class SuccessorsCheckpointsTest extends StagedCounts {
             if (Message.FORMAT.decode(message) instanceof Message.Heartbeat heartbeat) {
                 copiedReleases += heartbeat.report().released().size();
                 network.send(peer, lane, Message.FORMAT.encode((Message) withOtherRanges(heartbeat)));
+                // The network could otherwise let it overtake the copy.
+                machine.loop().runAfter(50 * Timeline.MILLIS, () -> network.send(peer, lane, message));
+            } else {
+                network.send(peer, lane, message);
             }
-            network.send(peer, lane, message);
         }
 
         @Override
