@@ -131,7 +131,7 @@ class UnnotedStateTest {
         List<Checkpoint> ranges = Stream.of(left, right)
                 .map(notes -> Checkpoint.empty(new Epoch(1), Range.whole(0), 0).withNotes(notes))
                 .toList();
-        Vouching vouching = new Vouching(CodecHistory.NONE, List.of(), ranges, _ -> 0);
+        Vouching vouching = new Vouching(CodecHistory.NONE, List.of(), List.of(), ranges, _ -> 0);
         Code second = Code.of(counting, "second", List.of());
         Code vouched = second.withSameFields(List.of("in:undeclared"));
 

@@ -69,6 +69,9 @@ final class S3Store implements OpenStore {
     private final String server;
     private final long maxPutBytes;
 
+    /** Once the server has said when an object was written, an answer that does not would make the store look like a copy. */
+    private volatile boolean tellsTimes;
+
     private S3Store(S3Location location, @Nullable URI endpoint) {
         this.s3 = S3Clients.build(endpoint, location.region(), throttling::onRefused);
         this.bucket = location.bucket();
@@ -192,9 +195,15 @@ final class S3Store implements OpenStore {
 
     @Override
     public OptionalLong writtenMillis(String name) throws IOException {
-        return lookUp(
+        OptionalLong written = lookUp(
                 name,
                 head -> head.lastModified() == null ? 0 : head.lastModified().toEpochMilli());
+        if (written.orElse(0) != 0) {
+            tellsTimes = true;
+        } else if (written.isPresent() && tellsTimes) {
+            throw new IOException("cannot look up " + describe(name) + ": the answer has no Last-Modified");
+        }
+        return written;
     }
 
     private OptionalLong lookUp(String name, ToLongFunction<HeadObjectResponse> property) throws IOException {

@@ -27,6 +27,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,30 @@ class S3StoreTest extends OpenStoreContract {
         try (OpenStore down = Stores.open(location)) {
             assertThatIOException().isThrownBy(() -> down.read("a", 0, 1));
             assertThatIOException().isThrownBy(() -> down.list(""));
+        }
+    }
+
+    @Test
+    void anAnswerWithoutATimeFailsIfThatServerHasGivenOneBefore() throws IOException {
+        AtomicBoolean tellsTime = new AtomicBoolean();
+        HttpServer terse = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        terse.createContext("/", exchange -> {
+            if (tellsTime.get()) {
+                exchange.getResponseHeaders().add("Last-Modified", "Thu, 01 Jan 1970 00:00:07 GMT");
+            }
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+        });
+        terse.start();
+        try (OpenStore opened = Stores.open("s3://state?region=eu-west-1&endpoint=http://127.0.0.1:"
+                + terse.getAddress().getPort())) {
+            assertThat(opened.writtenMillis("a")).hasValue(0);
+            tellsTime.set(true);
+            assertThat(opened.writtenMillis("a")).hasValue(7_000);
+            tellsTime.set(false);
+            assertThatIOException().isThrownBy(() -> opened.writtenMillis("a")).withMessageContaining("Last-Modified");
+        } finally {
+            terse.stop(0);
         }
     }
 

@@ -327,6 +327,11 @@ public record JobTopology(
         return graph.map(Graph::version).orElse(1);
     }
 
+    /** Its version does not show that, since a job may be created with any. */
+    public boolean hasChangedGraph() {
+        return inputs.getFirst().firstId().isPresent();
+    }
+
     /** The number of the stage that has this name, or -1. */
     public int numberOf(String stage) {
         return inputs.stream().map(Input::stage).toList().indexOf(stage);

@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Lineage;
 import dev.tidewater.node.document.UpgradePreview;
 import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.LoadedJob;
@@ -53,6 +54,11 @@ record UpgradeCheck(Code running, LoadedJob next) {
     }
 
     private GraphDiff diff(InputStarts starts) {
-        return new GraphDiff(running.schema(), running.outputs(), next.job(), starts.kindsIn(next.job()));
+        return new GraphDiff(
+                running.schema(),
+                running.outputs(),
+                running.lineage().orElse(Lineage.UNKNOWN),
+                next.job(),
+                starts.kindsIn(next.job()));
     }
 }

@@ -22,6 +22,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Lineage;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
 import java.util.List;
@@ -238,7 +239,8 @@ class ClosingCutTest {
     void aJoinAsOfBecomesAPlainJoinOnlyUnderANewName() {
         JobSchema running = JobSchema.of(windowBehind(true), List.of());
 
-        assertThat(new GraphDiff(running, List.of(), windowBehind(false), Map.of()).obstacle(List.of("priced:timers")))
+        assertThat(new GraphDiff(running, List.of(), Lineage.UNKNOWN, windowBehind(false), Map.of())
+                        .obstacle(List.of("priced:timers")))
                 .get()
                 .asString()
                 .contains("would lose the changes of its table");

@@ -6,9 +6,13 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new job's topic holds rows together with the tombstones that delete them. */
 class DeletedRowsTest {
@@ -75,6 +79,46 @@ class DeletedRowsTest {
             failOverAndReadOn();
 
             assertHealthyWith(1L, 3L, 0L, 4L);
+        }
+
+        @Test
+        void blocksAfterARestoreOntoMorePartitionsIfTheTombstoneOfARowThatItTookIsLost() {
+            String key = keyIn(0, 2);
+            long millis = nowMillis() - 10 * DAY_MILLIS;
+            write(ROWS, key, 1, millis);
+            write(ROWS, key, null, millis);
+            write(ROWS, otherKeyBeside(key), 4, millis);
+            startAndTakeOneRow();
+            SavepointId saved = saveAndLoseTheJob();
+            only(ROWS).electCleanedReplica(nowMillis() - DAY_MILLIS);
+            cluster.kafka().grow(ROWS, 2);
+
+            readOn();
+            restore(saved, false);
+
+            assertBlockedAtAGap();
+            order(PASS_THE_GAPS);
+            assertHealthyWith(1L, 4L);
+        }
+
+        @ParameterizedTest
+        @ValueSource(ints = {2, 4})
+        void aSortedLoadThatIsBlockedStaysSoAfterARestore(int partitions) {
+            blocksIfATombstoneExpiresBetweenTheSortOfAGrownTopicAndItsLoad();
+            SavepointId saved = saveAndLoseTheJob();
+            cluster.kafka().grow(ROWS, partitions);
+
+            restore(saved, false);
+
+            assertBlockedAtAGap();
+        }
+
+        private String otherKeyBeside(String key) {
+            return IntStream.range(0, 100)
+                    .mapToObj(number -> key + number)
+                    .filter(other -> scenario.partitionOf(other, 2) == scenario.partitionOf(key, 2))
+                    .findFirst()
+                    .orElseThrow();
         }
 
         private void startAndTakeOneRow() {
@@ -178,8 +222,12 @@ class DeletedRowsTest {
                     ports, ROWS, () -> isHeld && ++reads > READS_BEFORE_THE_LOAD));
         }
 
-        void failOverAndReadOn() {
+        void readOn() {
             isHeld = false;
+        }
+
+        void failOverAndReadOn() {
+            readOn();
             restart(cluster.workers());
             pass(30);
         }

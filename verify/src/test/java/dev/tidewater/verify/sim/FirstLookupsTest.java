@@ -6,6 +6,10 @@ import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.controller.graph.Orders;
+import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A job that looks its events up in a broadcast table exists for a while before it has a worker. */
@@ -25,6 +29,14 @@ class FirstLookupsTest extends StagedRows {
 
         assertThat(counts()).hasSize(1);
         assertHealthyWith(1L);
+    }
+
+    @Test
+    void soItDoesInAJobThatIsCreatedWithAGraphVersion() {
+        Orders orders = new Orders("v3", 3, List.of(), InputStarts.NONE);
+        cluster.deployEach(_ -> new Cluster.Build(lookingUp(), "v3", _ -> {}, orders), (_, _) -> {});
+
+        anEventThatIsSentAfterTheJobsCreationSeesTheRowOfItsTime();
     }
 
     private static Job lookingUp() {

@@ -28,6 +28,7 @@ class GraphChangeTest {
     @Test
     void recordsOnTheirWayThroughADroppedStageArriveOnce() {
         job.crowd();
+        job.holdUp("hop");
         job.changer.begin(BARE);
         job.awaitChange();
         job.awaitEveryResult();

@@ -61,13 +61,36 @@ class LikeSidesTest {
                         .isEmpty());
     }
 
+    @Test
+    void norDoSidesThatAreStillTheSameTwoStages() {
+        Job running = pairingStages("orders", "payments");
+
+        assertThat(doubtAbout(Code.of(running, "v2", List.of()), running)).isEmpty();
+        assertThat(doubtAbout(Code.of(pairingStages("paid", "ordered"), "v2", List.of()), running))
+                .isPresent();
+    }
+
+    private static Job pairingStages(String left, String right) {
+        Pipeline pipeline = new Pipeline();
+        Function<String, KeyedFlow<String, String>> side = name -> pipeline.from(Job.reading(
+                                "uses", Codecs.STRING, Codecs.STRING)
+                        .named(name)
+                        .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late")))
+                .byKey();
+        side.apply(left)
+                .intervalJoin("paired", side.apply(right), Duration.ZERO, Duration.ofHours(1), (one, two) -> one + two)
+                .to(StagedChange.BILLS);
+        return pipeline.job();
+    }
+
     private static Optional<String> doubtAbout(Code next, Job running) {
         Code first = Code.of(running, "v1", List.of());
         return new Vouching(
                         CodecHistory.NONE.with(first),
                         List.of(first.schema()),
+                        List.of(first.schema()),
                         List.of(Checkpoint.empty(new Epoch(0), Range.whole(0), 0)),
-                        _ -> 1)
+                        _ -> next.schema().stageNames().indexOf("paired"))
                 .doubtAbout(next);
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Remedy;
@@ -14,7 +13,6 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** A job with a plain join starts from a savepoint. Each result is the row that an event saw, or 0. */
@@ -168,13 +166,5 @@ class RestoredJoinTest extends StagedRows {
         lookUp("ann");
         setRow("ann", null);
         lookUp("ann");
-    }
-
-    private void restore(SavepointId saved, boolean freshInput) {
-        cluster.startFrom(new Origin(saved, JobSchema.of(cluster.job(), List.of()), freshInput, Assertions::fail)
-                .allowingRepeats());
-        cluster.machines().forEach(cluster::boot);
-        rescaleToOne();
-        pass(10);
     }
 }

@@ -8,6 +8,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -18,6 +19,7 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Assertions;
 
 /** One worker counts the records of one partition by key, and publishes each count. Nothing happens but what a test does. */
 abstract class StagedCounts {
@@ -183,6 +186,14 @@ abstract class StagedCounts {
         cluster.kafka().empty(Cluster.TOPICS.journal());
         cluster.store().names().removeIf(name -> !name.startsWith("savepoint."));
         return savepoint;
+    }
+
+    void restore(SavepointId saved, boolean freshInput) {
+        cluster.startFrom(new Origin(saved, JobSchema.of(cluster.job(), List.of()), freshInput, Assertions::fail)
+                .allowingRepeats());
+        cluster.machines().forEach(cluster::boot);
+        rescaleToOne();
+        pass(10);
     }
 
     void goBackAndCountOne() {

@@ -1,6 +1,8 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -42,6 +44,7 @@ final class StagedRelay {
     private final RelaySenders senders = new RelaySenders(world, scenario, cluster.kafka(), checker);
     private final Patience patience = Patience.forSavepoints(world, cluster);
     private Consumer<ControlEvent> listener = _ -> {};
+    private Predicate<String> isHeldUp = _ -> false;
 
     StagedRelay() {
         Trace.silence();
@@ -53,6 +56,7 @@ final class StagedRelay {
         });
         cluster.kafka().observe(checker);
         cluster.kafka().observe(fences);
+        cluster.tap((_, ports) -> withSlowReads(ports));
         cluster.start();
         senders.start();
         operator.watch();
@@ -76,6 +80,25 @@ final class StagedRelay {
     /** Adds so many senders that every stage always has records on their way to it. */
     void crowd() {
         IntStream.range(0, 20).forEach(_ -> senders.start());
+    }
+
+    /** From now on a stage gets each read of its internal topic late, so that it never has read all that was sent. */
+    void holdUp(String stage) {
+        isHeldUp = topic -> topic.endsWith(".to." + stage);
+    }
+
+    @SuppressWarnings("unchecked")
+    private Ports withSlowReads(Ports ports) {
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (method.getName().startsWith("read")
+                    && arguments[0] instanceof Partition partition
+                    && isHeldUp.test(partition.topic())) {
+                Consumer<Object> then = (Consumer<Object>) arguments[arguments.length - 1];
+                Consumer<Object> late = read -> ports.loop().schedule(300 * Timeline.MILLIS, () -> then.accept(read));
+                arguments[arguments.length - 1] = late;
+            }
+            return method.invoke(ports.log(), arguments);
+        });
     }
 
     boolean status(Predicate<JobStatus> condition) {

@@ -116,7 +116,11 @@ public final class GraphOfferer {
                     .toList();
             prepare(
                     new GraphDiff(
-                            writers.getLast(), outputs, job, orders.starts().kindsIn(job)),
+                            writers.getLast(),
+                            outputs,
+                            state.provenance().knownLineage(),
+                            job,
+                            orders.starts().kindsIn(job)),
                     state.layout());
         }
         attempt.ifPresent(it -> it.misfit = misfitOf(it, state.layout()));

@@ -7,6 +7,7 @@ import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.EarlierRelease;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.Lineage;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
  * @param latestBuild that of the last worker to be put to work
  * @param vouchers what operators have said of each build that has been at work, so that a restart need not say it again
  * @param earlierBuild the one that was at work when the job left a release that noted no undeclared state
+ * @param lineage that of all the code that has been at work, in any of the job's graphs
  */
 public record SchemaHistory(
         @Field(1) Optional<SavepointId> origin,
@@ -29,14 +31,15 @@ public record SchemaHistory(
         @Field(3) Optional<String> latestBuild,
         @Field(109) List<Voucher> vouchers,
         @Field(110) Optional<String> earlierBuild,
-        @Field(240) Optional<CodecHistory> codecs) {
+        @Field(240) Optional<CodecHistory> codecs,
+        @Field(410) Optional<Lineage> lineage) {
     static final SchemaHistory NONE = new SchemaHistory(Optional.empty(), List.of(), Optional.empty());
 
     /** @param name see {@link JobSchema#sameFields} */
     public record Voucher(@Field(1) String build, @Field(2) String name) {}
 
     public SchemaHistory(Optional<SavepointId> origin, List<JobSchema> writers, Optional<String> latestBuild) {
-        this(origin, writers, latestBuild, List.of(), Optional.empty(), Optional.empty());
+        this(origin, writers, latestBuild, List.of(), Optional.empty(), Optional.empty(), Optional.empty());
     }
 
     /** @param writers those of the savepoint, as the new job inherits them */
@@ -47,7 +50,8 @@ public record SchemaHistory(
                 Optional.empty(),
                 List.of(),
                 Optional.empty(),
-                savepoint.codecs());
+                savepoint.codecs(),
+                Optional.empty());
     }
 
     /** @see JobSchema#carriedOverTo */
@@ -61,7 +65,8 @@ public record SchemaHistory(
                 latestBuild,
                 vouchers,
                 earlierBuild,
-                codecs.map(history -> history.carriedOverTo(heir)));
+                codecs.map(history -> history.carriedOverTo(heir)),
+                lineage);
     }
 
     public CodecHistory ofCodecs() {
@@ -83,7 +88,17 @@ public record SchemaHistory(
                         .distinct()
                         .toList(),
                 buildOfEarlierRelease(),
-                Optional.of(ofCodecs().with(code)).filter(next -> !next.equals(CodecHistory.NONE)));
+                Optional.of(ofCodecs().with(code)).filter(next -> !next.equals(CodecHistory.NONE)),
+                Optional.of(lineageWith(code)).filter(next -> !next.equals(Lineage.UNKNOWN)));
+    }
+
+    public Lineage knownLineage() {
+        return lineage.orElse(Lineage.UNKNOWN);
+    }
+
+    private Lineage lineageWith(Code code) {
+        Lineage own = code.lineage().orElse(Lineage.UNKNOWN);
+        return writers.isEmpty() && origin.isEmpty() ? own : knownLineage().and(own);
     }
 
     /** Why some code must not be given keys that others have had, if it must not. */

@@ -245,7 +245,11 @@ final class CompatibilityGate {
             }
             SchemaHistory history = historyFor(join.code());
             Vouching vouching = new Vouching(
-                    history.ofCodecs(), history.writers(), checkpoints.get(), part -> stageOf(part, join.code()));
+                    history.ofCodecs(),
+                    history.writers(),
+                    state.provenance().writers(),
+                    checkpoints.get(),
+                    part -> stageOf(part, join.code()));
             check = code -> obstacleTo(code).or(() -> vouching.doubtAbout(history.asVouchedFor(code)));
         }
         Optional<String> refusal = Vouching.refusal(join.code(), check);

@@ -96,6 +96,10 @@ final class RecordSkipper {
             // A change of the graph has dropped its stage.
             return true;
         }
+        if (context.state().plan().number() == 0) {
+            // It is from a savepoint, and no range has begun.
+            return false;
+        }
         return skip.site().isTimer()
                 ? sites.tenuresAt(skip.site())
                         .flatMap(tenure -> roster.reportOf(tenure.owner()).stream())

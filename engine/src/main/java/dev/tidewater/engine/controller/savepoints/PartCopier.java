@@ -194,7 +194,8 @@ final class PartCopier {
                         .toList(),
                 state.requiredLevel(),
                 state.provenance().codecs(),
-                saving.sequence());
+                saving.sequence(),
+                SavedSkips.in(state));
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

@@ -139,6 +139,7 @@ public final class Restoration {
                     decide(context, origin, savepoint, withVerdicts(loaded, savepoint, found.modes()), found.parts());
                     found.skips().forEach(skip -> context.decisions().decide(new ControlEvent.RemedyApplied(skip)));
                     keepTimeless(context, savepoint, layout, found.modes());
+                    SavedSkips.orderAgain(context, savepoint, layout, found);
                     then.run();
                 });
         Consumer<Starts.Found> begin = found -> probe.prepare(
@@ -317,6 +318,7 @@ public final class Restoration {
         Vouching vouching = new Vouching(
                 history.ofCodecs(),
                 history.writers(),
+                savepoint.writers(),
                 savepoint.parts(),
                 part -> savepoint.inputs().indexOf(savepoint.placeOf(part).input()));
         Code code = Code.of(job, origin.build(), origin.schema());

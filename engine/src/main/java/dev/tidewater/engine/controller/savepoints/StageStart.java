@@ -17,6 +17,8 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.PackedLayers;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
+import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.SavedPositions;
@@ -334,6 +336,7 @@ final class StageStart {
                         .noting(notes)
                         .withBroadcastPast(past)
                         .withUnreadSince(unreadSinceMillis, 0)
+                        .withPendingTombstones(pendingTombstonesOf(partition))
                         .withReadEnds(readEndsOf(partition))
                         .stoppingBefore(futureRecordsOf(partition)));
                 from = until;
@@ -471,8 +474,18 @@ final class StageStart {
 
     /** What one range has found goes for all of its partition. */
     private Stream<FutureRecord> futureRecordsOf(int partition) {
+        return resumedPositionsIn(partition).flatMap(position -> position.futureRecords().stream());
+    }
+
+    private Optional<PendingTombstones> pendingTombstonesOf(int partition) {
+        return resumedPositionsIn(partition)
+                .flatMap(position -> position.pendingTombstones().stream())
+                .reduce(PendingTombstones::and);
+    }
+
+    private Stream<SourcePosition> resumedPositionsIn(int partition) {
         return mode == Mode.RESUME && partition < saved.partitions()
-                ? savepoint.partsOf(number, partition).stream().flatMap(part -> part.source().futureRecords().stream())
+                ? savepoint.partsOf(number, partition).stream().map(Checkpoint::source)
                 : Stream.empty();
     }
 

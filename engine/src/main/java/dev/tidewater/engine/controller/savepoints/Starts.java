@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +38,22 @@ final class Starts {
     /**
      * @param skips for the control log, one for each stage that goes on without input that was lost
      * @param copies the stages whose topics 'savepoint copy-unread' has filled
+     * @param withLosses the stages that go on without input that was lost
      */
-    record Found(List<Checkpoint> parts, List<AppliedRemedy> skips, List<StageStart.Mode> modes, List<Integer> copies) {
+    record Found(
+            List<Checkpoint> parts,
+            List<AppliedRemedy> skips,
+            List<StageStart.Mode> modes,
+            List<Integer> copies,
+            List<Integer> withLosses) {
         /** Whether a stage's next record is the one that the saved job would have read next. */
         boolean goesOn(int stage) {
             return modes.get(stage).goesOn() || copies.contains(stage);
+        }
+
+        /** Whether a stage's saved offsets still stand for the records that they did. */
+        boolean keepsOffsets(int stage) {
+            return modes.get(stage) == StageStart.Mode.RESUME && !withLosses.contains(stage);
         }
 
         /** @param isUnread the stages whose saved offsets are the starts of topics that nobody has read */
@@ -228,10 +240,8 @@ final class Starts {
                     parts,
                     skips(),
                     stages.stream().map(StageStart::mode).toList(),
-                    IntStream.range(0, index)
-                            .filter(stage -> stages.get(stage).isCopy())
-                            .boxed()
-                            .toList()));
+                    numbersOf(StageStart::isCopy),
+                    numbersOf(stage -> stage.loss().isPresent())));
         } else if (stages.get(index).isRepartitioned()) {
             StageStart stage = stages.get(index);
             LOG.info(
@@ -250,6 +260,13 @@ final class Starts {
             parts.addAll(stages.get(index).keptParts());
             place(index + 1);
         }
+    }
+
+    private List<Integer> numbersOf(Predicate<StageStart> isChosen) {
+        return IntStream.range(0, stages.size())
+                .filter(stage -> isChosen.test(stages.get(stage)))
+                .boxed()
+                .toList();
     }
 
     private List<AppliedRemedy> skips() {

@@ -38,6 +38,7 @@ import java.util.stream.IntStream;
  * @param codecs the builds that have been at work, and their codecs' examples
  * @param sequence rises with each savepoint of a job, whatever its clocks do; 0 if none was recorded. It is never below the time
  *     of day, so that it compares with those of other jobs, and with {@link #takenMillis} where that has to stand in
+ * @param skips those that had yet to take effect, oldest first
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -51,7 +52,8 @@ public record Savepoint(
         @Field(140) List<Timeless> timeless,
         @Field(value = 220, optional = true) int featureLevel,
         @Field(240) Optional<CodecHistory> codecs,
-        @Field(value = 340, optional = true) long sequence) {
+        @Field(value = 340, optional = true) long sequence,
+        @Field(410) List<Skip> skips) {
     public static final WireFormat<Savepoint> FORMAT =
             WireFormat.leveled(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
@@ -76,7 +78,8 @@ public record Savepoint(
                 List.of(),
                 FeatureLevels.OF_THIS_BUILD.max(),
                 Optional.empty(),
-                0);
+                0,
+                List.of());
     }
 
     /** Of a job about whose results nothing is known. */
@@ -166,6 +169,14 @@ public record Savepoint(
             @Field(1) String stage,
             @Field(2) int partition,
             @Field(3) long offset) {}
+
+    /** A record of a stage's input that an operator has said to skip, with the options of that order. */
+    public record Skip(
+            @Field(1) String stage,
+            @Field(2) int partition,
+            @Field(3) long offset,
+            @Field(4) boolean deadLetter,
+            @Field(5) boolean force) {}
 
     /** One partition of a stage's input. */
     public record Place(Input input, int partition) {}
@@ -267,7 +278,8 @@ public record Savepoint(
                 timeless,
                 featureLevel,
                 codecs,
-                sequence);
+                sequence,
+                skips);
     }
 
     public Savepoint withTimeless(List<Timeless> records) {
@@ -283,7 +295,8 @@ public record Savepoint(
                 records,
                 featureLevel,
                 codecs,
-                sequence);
+                sequence,
+                skips);
     }
 
     public Savepoint withCodecs(Optional<CodecHistory> history) {
@@ -299,6 +312,7 @@ public record Savepoint(
                 timeless,
                 featureLevel,
                 history,
-                sequence);
+                sequence,
+                skips);
     }
 }

@@ -3,6 +3,7 @@ package dev.tidewater.engine.storage.schema;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a worker runs.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param examples those of its codecs
  * @param withoutExamples where it has a hand-written codec that gives none
  * @param graphVersion what an operator has called its graph, or 0. One above the job's asks for a change to that graph
+ * @param lineage empty if it is from an earlier release
  */
 public record Code(
         @Field(1) String build,
@@ -19,18 +21,19 @@ public record Code(
         @Field(3) List<String> outputs,
         @Field(240) List<CodecExample> examples,
         @Field(241) List<CodecPrint.Place> withoutExamples,
-        @Field(value = 420, optional = true) int graphVersion) {
+        @Field(value = 420, optional = true) int graphVersion,
+        @Field(410) Optional<Lineage> lineage) {
     public Code(String build, JobSchema schema, List<String> outputs) {
-        this(build, schema, outputs, List.of(), List.of(), 0);
+        this(build, schema, outputs, List.of(), List.of(), 0, Optional.empty());
     }
 
     public Code withGraphVersion(int version) {
-        return new Code(build, schema, outputs, examples, withoutExamples, version);
+        return new Code(build, schema, outputs, examples, withoutExamples, version, lineage);
     }
 
     /** @param names see {@link JobSchema#sameFields} */
     public Code withSameFields(List<String> names) {
-        return new Code(build, schema.withSameFields(names), outputs, examples, withoutExamples, graphVersion);
+        return new Code(build, schema.withSameFields(names), outputs, examples, withoutExamples, graphVersion, lineage);
     }
 
     /** @param abandoned the names of state that earlier code declared, and that an operator has said may be left unread */
@@ -40,6 +43,7 @@ public record Code(
 
     public static Code of(Job job, String build, JobSchema schema) {
         ExampleValues values = new ExampleValues(job);
-        return new Code(build, schema, job.outputTopics(), values.written(), values.lacking(), 0);
+        return new Code(
+                build, schema, job.outputTopics(), values.written(), values.lacking(), 0, Optional.of(Lineage.of(job)));
     }
 }

@@ -37,15 +37,17 @@ public final class GraphDiff {
 
     /**
      * @param runningOutputs the topics that the running code writes
+     * @param lineage that of the results which the job has published
      * @param job the new code
      * @param starts by stage, for those of which an operator has said where to start
      */
-    public GraphDiff(JobSchema running, List<String> runningOutputs, Job job, Map<String, StartKind> starts) {
+    public GraphDiff(
+            JobSchema running, List<String> runningOutputs, Lineage lineage, Job job, Map<String, StartKind> starts) {
         this.before = running;
         this.after = JobSchema.of(job, List.of());
         this.runningOutputs = runningOutputs;
         this.job = job;
-        this.replacements = new Replacements(before, runningOutputs, after, job, starts);
+        this.replacements = new Replacements(before, runningOutputs, lineage, after, job, starts);
     }
 
     public Replacements replacements() {
@@ -128,7 +130,7 @@ public final class GraphDiff {
                         .filter(was -> imported.containsAll(Wiring.of(was).senders()))
                         .orElse(stage))
                 .toList();
-        GraphDiff diff = new GraphDiff(new JobSchema(kept, List.of(), true), List.of(), job, Map.of());
+        GraphDiff diff = new GraphDiff(new JobSchema(kept, List.of(), true), List.of(), Lineage.UNKNOWN, job, Map.of());
         return diff.firstOf(diff::missingRows);
     }
 

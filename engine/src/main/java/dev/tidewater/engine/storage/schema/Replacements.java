@@ -6,18 +6,26 @@ import dev.tidewater.api.Stage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The new stages of a graph that take over the topics of dropped ones, and where they may start. */
 public final class Replacements {
     private final JobSchema before;
     private final List<String> runningOutputs;
+    private final Lineage lineage;
     private final JobSchema after;
     private final Job job;
     private final Map<String, StartKind> starts;
 
     Replacements(
-            JobSchema before, List<String> runningOutputs, JobSchema after, Job job, Map<String, StartKind> starts) {
+            JobSchema before,
+            List<String> runningOutputs,
+            Lineage lineage,
+            JobSchema after,
+            Job job,
+            Map<String, StartKind> starts) {
         this.runningOutputs = runningOutputs;
+        this.lineage = lineage;
         this.job = job;
         this.before = before;
         this.after = after;
@@ -91,21 +99,45 @@ public final class Replacements {
                         .map(output ->
                                 "would append to %1$s the results of all the records of %2$s that stage %3$s has processed, a second time. Give --start %2$s=resume, or write to a new output"
                                         .formatted(output, now.topic(), old)))
-                .filter(_ -> start == StartKind.EARLIEST);
+                .filter(_ -> start == StartKind.EARLIEST)
+                .or(() -> doubtAbout(stage, old));
+    }
+
+    /** To go back might repeat results, and not to might leave some out. */
+    private Optional<String> doubtAbout(String stage, String old) {
+        return outputsReplayedTo(stage)
+                .findFirst()
+                .filter(_ -> !lineage.isComplete() && predecessorOf(stage).isEmpty())
+                .map(output ->
+                        "would append to %1$s the results of records of %2$s that stage %3$s has processed, and the job has no record of whether %1$s has those already. If it has, give --start %2$s=resume. If not, drop stage %3$s in a change of its own first"
+                                .formatted(output, Wiring.of(stage, after).topic(), old));
+    }
+
+    /** An output that would get the results of some records a second time. */
+    private Optional<String> outputRepeatedBy(String stage) {
+        String topic = Wiring.of(stage, after).topic();
+        return outputsReplayedTo(stage)
+                .filter(output -> isTheOnlyInput(topic) || lineage.links().contains(new Lineage.Link(topic, output)))
+                .findFirst();
+    }
+
+    private boolean isTheOnlyInput(String topic) {
+        return before.stages().stream()
+                .map(Wiring::of)
+                .allMatch(wiring -> wiring.isInternal() || wiring.topic().equals(topic));
     }
 
     /**
-     * An output that the job writes already, and to which a stage would append if it read records again. Reading one side of a join
+     * The outputs that the job writes already, and to which a stage would append if it read records again. Reading one side of a join
      * again only fills that side, and an upsert takes the place of the one before it.
      */
-    private Optional<String> outputRepeatedBy(String stage) {
+    private Stream<String> outputsReplayedTo(String stage) {
         return job.stages().stream()
                 .filter(writer -> sourcesReplayedTo(writer).contains(stage))
                 .flatMap(writer -> writer.outputs().stream())
                 .filter(output -> output.kind() == Output.Kind.APPENDS)
                 .map(Output::topic)
-                .filter(runningOutputs::contains)
-                .findFirst();
+                .filter(runningOutputs::contains);
     }
 
     /** The sources of a stage's events, if each is asked to go back over a dropped stage's records. Otherwise there are none. */

@@ -24,11 +24,13 @@ public final class Sides {
     /**
      * Why other code than has been at work needs an operator's word that it has swapped no sides, if it does. Only the job's functions
      * tell such sides apart, and those have no identity from one build to the next.
+     *
+     * @param last the schema of the last code that was at work, as that code had it
      */
-    static Optional<String> doubtAbout(JobSchema reader, IntPredicate isKept) {
+    static Optional<String> doubtAbout(JobSchema reader, Optional<JobSchema> last, IntPredicate isKept) {
         return reader.stages().stream()
                 .filter(stage -> !reader.sameFields().contains(stage.name())
-                        && haveOneTopic(stage, reader)
+                        && haveOneOrigin(stage, reader, last)
                         && haveLikeCodecs(stage)
                         && isKept.test(reader.stages().indexOf(stage)))
                 .findFirst()
@@ -37,11 +39,19 @@ public final class Sides {
                                 .formatted(stage.name(), Vouching.forShell(stage.name())));
     }
 
-    /** A stream and its table cannot change places, but the stream may have sides of its own. */
-    private static boolean haveOneTopic(StageSchema stage, JobSchema schema) {
+    /**
+     * A stream and its table cannot change places, but the stream may have sides of its own. Different senders tell two sides of one
+     * topic apart, unless they have been renamed.
+     */
+    private static boolean haveOneOrigin(StageSchema stage, JobSchema schema, Optional<JobSchema> last) {
+        boolean keepsItsSenders = last.flatMap(writer -> writer.stageNamed(stage.name()))
+                .filter(was -> was.sides().equals(stage.sides()))
+                .isPresent();
         return SIDES.matcher(stage.sides())
                 .results()
                 .skip(HeldRecords.rowsOf(stage).isEmpty() ? 0 : 1)
+                .filter(sides -> !keepsItsSenders
+                        || !Collections.disjoint(Wiring.namesIn(sides.group(LEFT)), Wiring.namesIn(sides.group(RIGHT))))
                 .anyMatch(sides -> !Collections.disjoint(
                         topicsBehind(sides.group(LEFT), schema), topicsBehind(sides.group(RIGHT), schema)));
     }

@@ -15,21 +15,28 @@ import java.util.stream.Stream;
 public final class Vouching {
     private final CodecHistory history;
     private final List<JobSchema> writers;
+    private final Optional<JobSchema> lastWriter;
     private final List<Checkpoint> checkpoints;
     private final List<Checkpoint> noted;
     private final ToIntFunction<Checkpoint> stageOf;
 
     /**
+     * @param inRunningGraph the same writers, before they were carried over to any next graph
      * @param checkpoints those that the state is in, whose notes show what is kept without being declared
      * @param stageOf gives the number of a checkpoint's stage
      */
     public Vouching(
             CodecHistory history,
             List<JobSchema> writers,
+            List<JobSchema> inRunningGraph,
             List<Checkpoint> checkpoints,
             ToIntFunction<Checkpoint> stageOf) {
         this.history = history;
         this.writers = writers;
+        // An import knows no builds, and its writers have been given the importing code's sides.
+        this.lastWriter = inRunningGraph.reversed().stream()
+                .findFirst()
+                .filter(_ -> !history.builds().isEmpty());
         this.checkpoints = checkpoints;
         this.noted =
                 checkpoints.stream().filter(part -> !part.notes().isEmpty()).toList();
@@ -42,7 +49,8 @@ public final class Vouching {
                 && !code.build().isEmpty()
                 && !history.builds().contains(code.build());
         return history.doubtAbout(code, writers)
-                .or(() -> Sides.doubtAbout(code.schema(), this::isKept).filter(_ -> followsOtherCode))
+                .or(() -> Sides.doubtAbout(code.schema(), lastWriter, this::isKept)
+                        .filter(_ -> followsOtherCode))
                 .or(() -> IntStream.range(0, code.schema().stages().size())
                         .mapToObj(stage -> doubtAboutUndeclared(code, stage))
                         .flatMap(Optional::stream)

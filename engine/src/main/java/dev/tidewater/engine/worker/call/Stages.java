@@ -146,7 +146,7 @@ public final class Stages {
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
     public @Nullable RangeLookups newLookups(Checkpoint start, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
-        boolean isNew = layout.graph().isEmpty() && start.source().readEnds().isEmpty();
+        boolean isNew = !layout.hasChangedGraph() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)
                 ? new RangeLookups(
                         job.stages().get(number),

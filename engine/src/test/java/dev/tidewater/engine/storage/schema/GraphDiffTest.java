@@ -15,7 +15,6 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
-import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -93,8 +92,7 @@ class GraphDiffTest {
                 .replacements()
                 .predecessorOf("new");
 
-        KnownBug.expectFailure(
-                "KV6", "Expecting an empty Optional", () -> assertThat(floor).isEmpty());
+        assertThat(floor).isEmpty();
     }
 
     @Test
@@ -341,7 +339,8 @@ class GraphDiffTest {
     }
 
     private static GraphDiff diff(Job running, Job next, Map<String, StartKind> starts) {
-        return new GraphDiff(JobSchema.of(running, List.of()), List.of("out", "old"), next, starts);
+        return new GraphDiff(
+                JobSchema.of(running, List.of()), List.of("out", "old"), Lineage.of(running), next, starts);
     }
 
     /** With consent to every drop. */
