@@ -4,6 +4,6 @@
 
 - **How it showed.** Found in an outside test of recent fixes. 20 of 20 orders got no row.
 - **Cause.** TU2's fix started every new stage empty, with no check of the graph.
-- **Fix.** `GraphDiff.obstacleToImport` applies an upgrade's refusal of missing rows. An upgrade's other refusals have not been examined for imports.
+- **Fix.** `GraphDiff.obstacleToImport` applies an upgrade's refusal of missing rows. See also [OX3](bug-OX3-import-gives-a-join-another-table.md).
 - **Test.** `ImportedFieldsTest.aNewJoinMustReadItsTableAgainUnderAnotherName`.
 - **Cost.** None at run time.

@@ -6,4 +6,4 @@
 - **Cause.** TU2's fix kept the stream's `begun`, which held only for its old tables.
 - **Fix.** A stream that starts after a new stage is imported as not begun.
 - **Test.** `ImportedFieldsTest.aStreamThatHasBegunWaitsForANewTable`.
-- **Cost.** The stream waits for all its tables, as after an import with a file of offsets. So its backlog also sees the old tables' newest rows.
+- **Cost.** The stream waits for all its tables, as after an import with a file of offsets. See also [OX2](bug-OX2-added-table-moves-a-load.md).

@@ -18,9 +18,11 @@ import dev.tidewater.engine.storage.savepoint.SstSorter;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.ExampleValues;
+import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -204,6 +206,7 @@ public final class Import {
                 EarlierWriters.with(Code.of(plan.job(), "", List.of()).schema(), source.writers(), stages.values());
         List<Savepoint.Input> inputs =
                 stages.values().stream().map(start::inputOf).toList();
+        requireRightRows(source, start);
         SstSorter.Uploader uploader = upload -> uploads.submit(0, upload::run);
         Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
         for (StageLayout stage : stages.values()) {
@@ -241,6 +244,17 @@ public final class Import {
                         Savepoint.Publisher.ofImport(source.outputSizes()))
                 .withTimeless(start.timeless())
                 .withCodecs(Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())));
+    }
+
+    private void requireRightRows(Source source, StartPositions start) {
+        List<String> kept = plan.job().stages().stream()
+                .filter(start::goesOn)
+                .map(Stage::name)
+                .toList();
+        Optional<String> obstacle = GraphDiff.obstacleToImport(plan.job(), kept, source.writers());
+        if (obstacle.isPresent()) {
+            throw new ProblemException("this code cannot go on from the export's offsets: " + obstacle.get());
+        }
     }
 
     /** An export may say what wrote the state that came as bytes. Otherwise an operator must vouch for the code that first uses it. */

@@ -31,6 +31,11 @@ public interface StartPositions {
         return Optional.empty();
     }
 
+    /** Whether a stage goes on from where an exported job had come to. */
+    default boolean goesOn(Stage<?, ?> stage) {
+        return false;
+    }
+
     /** See {@link Savepoint#timeless}. */
     default List<Savepoint.Timeless> timeless() {
         return List.of();

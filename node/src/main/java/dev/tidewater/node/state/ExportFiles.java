@@ -101,7 +101,7 @@ public final class ExportFiles implements Import.Source {
      */
     public StartPositions positions(Job job, Function<Predicate<Stage<?, ?>>, StartPositions.AtOffsets> startsOf) {
         ranges = new ExportedRanges();
-        return new StartsWithNewStages(ranges, this::writers, job, startsOf);
+        return new StartsWithNewStages(ranges, job, startsOf);
     }
 
     @Override

@@ -42,7 +42,8 @@ final class ExportedRanges implements StartPositions {
         return rulings;
     }
 
-    synchronized boolean has(Stage<?, ?> stage) {
+    @Override
+    public synchronized boolean goesOn(Stage<?, ?> stage) {
         return inputs.containsKey(stage.name());
     }
 

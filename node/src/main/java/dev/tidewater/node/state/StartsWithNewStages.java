@@ -4,23 +4,18 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
-import dev.tidewater.engine.storage.schema.GraphDiff;
-import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.node.importing.StageLayout;
 import dev.tidewater.node.importing.StartPositions;
-import dev.tidewater.node.problem.ProblemException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An export's stages go on from its ranges, and those that the importing code adds begin as after a change of the graph. */
 final class StartsWithNewStages implements StartPositions {
     private final ExportedRanges exported;
-    private final Supplier<List<JobSchema>> writers;
     private final Job job;
     private final Function<Predicate<Stage<?, ?>>, AtOffsets> startsOf;
 
@@ -29,20 +24,15 @@ final class StartsWithNewStages implements StartPositions {
 
     private @Nullable AtOffsets added;
 
-    StartsWithNewStages(
-            ExportedRanges exported,
-            Supplier<List<JobSchema>> writers,
-            Job job,
-            Function<Predicate<Stage<?, ?>>, AtOffsets> startsOf) {
+    StartsWithNewStages(ExportedRanges exported, Job job, Function<Predicate<Stage<?, ?>>, AtOffsets> startsOf) {
         this.exported = exported;
-        this.writers = writers;
         this.job = job;
         this.startsOf = startsOf;
     }
 
     @Override
     public Savepoint.Input inputOf(StageLayout stage) {
-        if (!exported.has(stage.stage())) {
+        if (!exported.goesOn(stage.stage())) {
             return added().inputOf(stage);
         }
         Savepoint.Input input = exported.inputOf(stage);
@@ -54,7 +44,7 @@ final class StartsWithNewStages implements StartPositions {
 
     @Override
     public List<Checkpoint> partsOf(StageLayout stage, int partition) {
-        if (exported.has(stage.stage())) {
+        if (exported.goesOn(stage.stage())) {
             return exported.partsOf(stage, partition);
         }
         // What would be late in an exported stage must be late at its source, which has a place for it.
@@ -74,17 +64,13 @@ final class StartsWithNewStages implements StartPositions {
         return exported.timeless();
     }
 
-    private boolean isExportedWithItsSources(Stage<?, ?> stage) {
-        return exported.has(stage) && job.sendersTo(stage).stream().allMatch(this::isExportedWithItsSources);
+    @Override
+    public boolean goesOn(Stage<?, ?> stage) {
+        return exported.goesOn(stage);
     }
 
-    private void requireRowsForJoins() {
-        List<String> imported =
-                job.stages().stream().filter(exported::has).map(Stage::name).toList();
-        Optional<String> obstacle = GraphDiff.obstacleToImport(job, imported, writers.get());
-        if (obstacle.isPresent()) {
-            throw new ProblemException("this code cannot go on from the export's offsets: " + obstacle.get());
-        }
+    private boolean isExportedWithItsSources(Stage<?, ?> stage) {
+        return exported.goesOn(stage) && job.sendersTo(stage).stream().allMatch(this::isExportedWithItsSources);
     }
 
     /** Of a stage and of all that its records reach. */
@@ -97,12 +83,11 @@ final class StartsWithNewStages implements StartPositions {
 
     private synchronized AtOffsets added() {
         if (added == null) {
-            requireRowsForJoins();
             Thread thread = Thread.currentThread();
             ClassLoader jobsLoader = thread.getContextClassLoader();
             thread.setContextClassLoader(callersLoader);
             try {
-                added = startsOf.apply(stage -> !exported.has(stage));
+                added = startsOf.apply(stage -> !exported.goesOn(stage));
             } finally {
                 thread.setContextClassLoader(jobsLoader);
             }

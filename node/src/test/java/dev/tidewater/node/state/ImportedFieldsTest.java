@@ -367,6 +367,30 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void aKeptJoinCannotBeGivenANewTableButANewJoinCan() throws IOException {
+        String export = exportOfAJoin();
+        String withoutTheJoin = export.replaceAll("(?m)^.*\"type\":\"range\".*\"stage\":\"f\".*\n", "");
+
+        assertThatThrownBy(() -> withNewStages(joiningOneOfTwo("f", "items"), export))
+                .hasMessageContainingAll("would go on joining with the rows from stage rows", "a new name");
+        assertThat(withNewStages(joiningOneOfTwo("g", "items"), withoutTheJoin).inputs())
+                .map(Savepoint.Input::stage)
+                .contains("g");
+    }
+
+    @Test
+    void norCanItBeGivenAnotherExportedTable() throws IOException {
+        Job job = joiningOneOfTwo("f", "rows");
+        String ranges = range("in", 0, 0) + range("rows", 0, 0) + range("items", 0, 0) + range("f", 0, 0);
+        String export = export(write(job, ranges, Set.of(), ExportFiles::positions), job);
+
+        assertThatThrownBy(() -> write(joiningOneOfTwo("f", "items"), export, Set.of(), ExportFiles::positions))
+                .hasMessageContaining("lacks all the rows which stage items has read");
+        assertThat(write(job, export, Set.of(), ExportFiles::positions).inputs())
+                .hasSize(4);
+    }
+
+    @Test
     void aStreamThatHasBegunWaitsForANewTable() throws IOException {
         assertThat(withNewStages(joiningAlso((pipeline, _) -> pipeline.table(timed("items"))), exportOfAJoin())
                         .inputs())
@@ -482,6 +506,16 @@ class ImportedFieldsTest {
         events.join("f", rows, (value, _) -> value)
                 .byKey(Codecs.STRING)
                 .join("g", second.apply(pipeline, rows), (value, _) -> value)
+                .to(OUT);
+        return pipeline.job();
+    }
+
+    private static Job joiningOneOfTwo(String join, String table) {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed(table.equals("rows") ? "items" : "rows")).to(OUT);
+        pipeline.from(timed("in"))
+                .byKey()
+                .join(join, pipeline.table(timed(table)), (value, _) -> value)
                 .to(OUT);
         return pipeline.job();
     }

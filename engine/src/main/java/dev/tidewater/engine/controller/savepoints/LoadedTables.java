@@ -64,9 +64,7 @@ final class LoadedTables {
         if (starts.modes().get(stage) == StageStart.Mode.RESUME) {
             past = past.withRetention(saved.retention()).withAcceptedGaps(saved.acceptedGaps());
         }
-        boolean isLoadedAgain = IntStream.range(0, topology.inputs().size())
-                .anyMatch(stream -> stateOf(stream).awaits().contains(stage)
-                        && !tablesOf(stream).stream().allMatch(starts::goesOn));
+        boolean isLoadedAgain = starts.modes().get(stage) != StageStart.Mode.INTERNAL && !starts.goesOn(stage);
         if (!isLoadedAgain && saved.loadStartMillis().isPresent()) {
             past = past.withLoadStart(saved.loadStartMillis().get());
         }

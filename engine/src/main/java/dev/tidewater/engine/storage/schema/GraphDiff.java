@@ -116,7 +116,8 @@ public final class GraphDiff {
     }
 
     /**
-     * Why a job must not start from imported state in some stages and empty in the others, if a join would then lack its table's rows.
+     * Why a job must not start from imported state in some stages and empty in the others, if a join would then lack its table's rows
+     * or keep those of another.
      *
      * @param writers of that state, oldest first. Stages that they do not know, as after a renaming in the files, are taken to be unchanged
      */
@@ -130,8 +131,24 @@ public final class GraphDiff {
                         .filter(was -> imported.containsAll(Wiring.of(was).senders()))
                         .orElse(stage))
                 .toList();
-        GraphDiff diff = new GraphDiff(new JobSchema(kept, List.of(), true), List.of(), Lineage.UNKNOWN, job, Map.of());
-        return diff.firstOf(diff::missingRows);
+        List<StageSchema> withDropped = writers.reversed().stream()
+                .filter(writer -> writer.stageNames().containsAll(imported))
+                .findFirst()
+                .map(writer -> writer.stages().stream()
+                        .filter(was -> imported.contains(was.name())
+                                || own.stageNamed(was.name()).isEmpty())
+                        .toList())
+                .orElse(kept);
+        GraphDiff diff =
+                new GraphDiff(new JobSchema(withDropped, List.of(), true), List.of(), Lineage.UNKNOWN, job, Map.of());
+        return diff.firstOf(diff::missingRows)
+                .or(
+                        () -> diff.firstOf(stage -> diff.isKept(stage.name())
+                                        ? diff.staleRows(stage.name(), false)
+                                        : Optional.empty())
+                                .map(
+                                        why -> why
+                                                + ". Leave the lines of the old name out of the files, and give a second --start for what is new"));
     }
 
     private Optional<String> firstOf(Function<Stage<?, ?>, Optional<String>> obstacles) {
@@ -193,7 +210,7 @@ public final class GraphDiff {
                         "would begin to get records from stage %s, whose watermark may be behind its own, so they would be late. Give one of the two a new name to start it empty"
                                 ::formatted)
                 .or(() -> Sides.swap(stage, before, after))
-                .or(() -> staleRows(stage));
+                .or(() -> staleRows(stage, true));
     }
 
     /** Each join keeps its own copy of a table, and a kept stage has passed its rows on already. */
@@ -204,7 +221,7 @@ public final class GraphDiff {
                         || (join.tableLookup() != null
                                 && join.tableLookup().sides().table().contains(sender.name())))
                 .flatMap(sender -> Wiring.withUpstream(List.of(sender.name()), after).stream())
-                .flatMap(source -> replacements.formerSelfOf(source).stream())
+                .flatMap(source -> replacements.earlierReaderFor(source).stream())
                 .filter(source -> !earlier.contains(source))
                 .findFirst()
                 .map(
@@ -213,7 +230,7 @@ public final class GraphDiff {
     }
 
     /** The rows are the join's state, and nothing would ever change or delete those of a source that is gone. */
-    private Optional<String> staleRows(String stage) {
+    private Optional<String> staleRows(String stage, boolean isUpgrade) {
         List<String> rows = HeldRecords.rowsOf(after.stageNamed(stage).orElseThrow());
         if (HeldRecords.rowsOf(before.stageNamed(stage).orElseThrow()).stream().noneMatch(rows::contains)) {
             return Optional.empty();
@@ -229,27 +246,27 @@ public final class GraphDiff {
                     return "would go on joining with the rows from stage %s, which no longer feeds its table. Give the join a new name to start it empty%s"
                             .formatted(
                                     source,
-                                    !isKept(source)
+                                    isUpgrade
+                                                    && !isKept(source)
                                                     && Sides.topicsOf(stage, Sides.RIGHT, after)
                                                             .contains(topic)
                                             ? ", or give --start " + topic + "=resume"
                                             : "");
                 })
-                .or(() -> rowsOfADroppedOperator(stage));
+                .or(() -> rowsOfADroppedOperator(stage, isUpgrade));
     }
 
-    private Optional<String> rowsOfADroppedOperator(String stage) {
+    private Optional<String> rowsOfADroppedOperator(String stage, boolean isUpgrade) {
+        String starts = Sides.topicsOf(stage, Sides.RIGHT, after).stream()
+                .map(" --start %s=earliest"::formatted)
+                .collect(Collectors.joining("", ", and add", ""));
         return Sides.feedersOf(stage, Sides.RIGHT, before).stream()
                 .flatMap(feeder -> before.stageNamed(feeder).stream())
                 .filter(feeder -> !isKept(feeder.name()) && Wiring.of(feeder).isInternal())
                 .findFirst()
                 .map(feeder ->
-                        "would go on joining with the rows from stage %s, which no longer feeds its table. Give the join a new name, and the sources of its table too, and add%s"
-                                .formatted(
-                                        feeder.name(),
-                                        Sides.topicsOf(stage, Sides.RIGHT, after).stream()
-                                                .map(" --start %s=earliest"::formatted)
-                                                .collect(Collectors.joining())));
+                        "would go on joining with the rows from stage %s, which no longer feeds its table. Give the join a new name, and the sources of its table too%s"
+                                .formatted(feeder.name(), isUpgrade ? starts : ""));
     }
 
     private Optional<String> missingConsent(List<String> agreedDrops) {

@@ -63,6 +63,11 @@ public final class Replacements {
         return isNew(stage) ? predecessorOf(stage).filter(_ -> resumes(stage)) : Optional.of(stage);
     }
 
+    /** The stage of the old graph whose records this one passes over: its former self, or one that keeps it from going back. */
+    Optional<String> earlierReaderFor(String stage) {
+        return formerSelfOf(stage).or(() -> predecessorOf(stage).filter(_ -> starts.get(stage) == StartKind.FIXED));
+    }
+
     /** Why a new stage must not start as it was told to, if it must not. */
     Optional<String> obstacleTo(String stage) {
         Wiring now = Wiring.of(stage, after);
@@ -171,11 +176,19 @@ public final class Replacements {
     }
 
     private Optional<String> keptAfterBoth(String old, String stage) {
-        return after.stageNames().stream()
-                .filter(kept -> !isNew(kept)
-                        && Wiring.upstreamOf(kept, before).contains(old)
-                        && Wiring.upstreamOf(kept, after).contains(stage))
+        return job.stages().stream()
+                .filter(kept -> !isNew(kept.name())
+                        && Wiring.upstreamOf(kept.name(), before).contains(old)
+                        && affects(stage, kept))
+                .map(Stage::name)
                 .findFirst();
+    }
+
+    /** The rows of a new join's table go no further than that join. */
+    private boolean affects(String source, Stage<?, ?> reader) {
+        return job.sendersTo(reader).stream()
+                .filter(sender -> !(isNew(reader.name()) && reader.takesOnlyRowsFrom(sender)))
+                .anyMatch(sender -> sender.name().equals(source) || affects(source, sender));
     }
 
     private boolean isNew(String stage) {

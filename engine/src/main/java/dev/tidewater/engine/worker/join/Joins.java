@@ -221,17 +221,29 @@ public final class Joins {
     private long loadStartOf(int stage) {
         TableLookup<?, ?> lookup = job.stages().get(stage).tableLookup();
         List<String> waiting = lookup == null ? List.of() : lookup.sides().waiting();
-        List<InputState> tables = job.stages().stream()
+        List<String> senders = lookup == null ? List.of() : lookup.sides().table();
+        List<Stage<?, ?>> tables = job.stages().stream()
                 .filter(stream -> waiting.contains(stream.name()))
                 .flatMap(stream -> job.awaitedBy(stream).stream())
-                .map(table -> topology.inputs().get(job.stages().indexOf(table)).state())
                 .toList();
-        boolean isWhole = tables.stream().allMatch(table -> table.resets().isEmpty());
+        boolean isWhole =
+                tables.stream().allMatch(table -> stateOf(table).resets().isEmpty());
+        // The stream's other tables may have been added long after this one was loaded.
         return tables.stream()
-                .flatMap(table -> table.loadStartMillis(topology.createdMillis()).stream())
+                .filter(table -> leadsTo(senders, table))
+                .flatMap(table -> stateOf(table).loadStartMillis(topology.createdMillis()).stream())
                 .max(Long::compare)
                 .filter(_ -> isWhole)
                 .orElse(Long.MAX_VALUE);
+    }
+
+    private boolean leadsTo(List<String> stages, Stage<?, ?> from) {
+        return stages.contains(from.name())
+                || job.stages().stream().anyMatch(next -> job.sendersTo(next).contains(from) && leadsTo(stages, next));
+    }
+
+    private InputState stateOf(Stage<?, ?> stage) {
+        return topology.inputs().get(job.stages().indexOf(stage)).state();
     }
 
     private SenderProgress progressOf(List<String> senders, InputQueue input) {

@@ -135,6 +135,47 @@ class GraphDiffTest {
     }
 
     @Test
+    void aNewJoinMayReadItsTableAgainAlthoughAKeptStageFollows() {
+        Job running = job(pipeline ->
+                counted("last", joined("first", pipeline.from(reading("in")), pipeline.table(reading("rows")))));
+        Job next = job(pipeline -> counted(
+                "last",
+                joined(
+                        "second",
+                        pipeline.from(reading("in")),
+                        pipeline.table(reading("rows").named("again")))));
+
+        assertThat(List.of(StartKind.EARLIEST, StartKind.FIXED)).allSatisfy(start -> {
+            GraphDiff diff = diff(running, next, Map.of("again", start));
+            assertThat(diff.isKept("last")).isTrue();
+            assertThat(diff.obstacle(diff.drops())).isEmpty();
+            assertThat(diff.replacements().predecessorOf("again")).isEmpty();
+        });
+    }
+
+    @Test
+    void aNewJoinIsRefusedATableWhoseStartIsHeldBack() {
+        Job running = job(pipeline -> pipeline.from(reading("rows")));
+        Function<Boolean, Job> next = readsTwice -> job(pipeline -> {
+            Flow<String, String> rows = pipeline.from(reading("rows").named("new"));
+            rows.to(OUT);
+            return joined(
+                    "join",
+                    pipeline.from(reading("in")),
+                    readsTwice
+                            ? pipeline.table(reading("rows").named("again"))
+                            : rows.byKey()
+                                    .reduce("latest", (_, row) -> row)
+                                    .byKey(Codecs.STRING)
+                                    .asTable());
+        });
+        Map<String, StartKind> starts = Map.of("new", StartKind.FIXED, "again", StartKind.FIXED);
+
+        assertThat(obstacle(running, next.apply(false), starts)).contains("Read that topic a second time");
+        assertThat(obstacle(running, next.apply(true), starts)).isEmpty();
+    }
+
+    @Test
     void aKeptStageWithEventTimeTakesNoRecordsFromAnotherKeptOne() {
         Job apart = job(pipeline -> {
             pipeline.from(timed("b")).to(OUT);
