@@ -7,7 +7,6 @@ import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.FilePool;
-import dev.tidewater.engine.storage.savepoint.FinishedCopies;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.SstFile;
@@ -49,8 +48,8 @@ final class SavepointCopy {
                     + ", and an id cannot be used there again. Copy it to another store, or take another savepoint");
         }
         Optional<Savepoint> present = catalog.find(id).flatMap(Catalog.Entry::manifest);
+        catalog.takeCopyNotesFrom(source);
         long sent = present.isPresent() ? mend(present.get()) : create();
-        new FinishedCopies(source).copyTo(target);
         if (catalog.find(id)
                 .filter(entry -> entry.condition() == Catalog.Condition.COMPLETE)
                 .isEmpty()) {

@@ -73,6 +73,21 @@ class SavepointCopyTest {
     }
 
     @Test
+    void itSaysWhichTopicsLackSomeUntilItIsRunAgainAfterTheyAreFilled() throws IOException {
+        TopicId topic = new TopicId(1, 2);
+        take(FIRST);
+        new Catalog(sourceStore).beginCopy(FIRST, topic);
+
+        source.copy(FIRST, target);
+        assertThat(new Catalog(targetStore).findUnfinishedCopy(topic)).isPresent();
+
+        new FinishedCopies(sourceStore).add(FIRST, topic, 7);
+        new Catalog(sourceStore).finishCopy(FIRST, topic);
+        source.copy(FIRST, target);
+        assertThat(new Catalog(targetStore).findUnfinishedCopy(topic)).isEmpty();
+    }
+
+    @Test
     void aDamagedFileLeavesTheCopyIncompleteUntilItIsRunAgain() throws IOException {
         SstFile file = take(FIRST);
         flipBit(sourceStore, file.name(), 3);

@@ -229,6 +229,11 @@ public final class Catalog {
         store.delete(CopyNotes.UNFINISHED.keptName(target));
     }
 
+    /** A job must find the notes of both kinds in whichever store it starts from, even if they were left for an import's original. */
+    public void takeCopyNotesFrom(ObjectStore source) throws IOException {
+        CopyNotes.carry(source, store);
+    }
+
     /** The name of such a note, of whichever savepoint. Several can have the same offsets, such as one and the import of its export. */
     public Optional<String> findUnfinishedCopy(TopicId target) throws IOException {
         return CopyNotes.UNFINISHED.find(store, target);

@@ -58,10 +58,28 @@ enum CopyNotes {
         for (String name : names) {
             long bytes = isNote(name) ? from.size(name).orElse(0L) : 0;
             if (bytes > 0) {
-                String end = name.substring(name.lastIndexOf('.', name.length() - suffix.length() - 1) + 1);
-                to.copyFrom(from, name, KEPT + end, bytes);
+                to.copyFrom(from, name, KEPT + topicIn(name) + suffix, bytes);
             }
         }
+    }
+
+    /** Gives another store all the notes, and takes back what it was told of copies that have finished since. */
+    static void carry(ObjectStore from, ObjectStore to) throws IOException {
+        List<String> unfinished = UNFINISHED.list(from);
+        UNFINISHED.keep(unfinished, from, to);
+        List<String> finished = FINISHED.list(from);
+        FINISHED.keep(finished, from, to);
+        for (String name : finished) {
+            String topic = FINISHED.topicIn(name);
+            if (unfinished.stream().map(UNFINISHED::topicIn).noneMatch(topic::equals)) {
+                to.delete(KEPT + topic + UNFINISHED.suffix);
+            }
+        }
+    }
+
+    private String topicIn(String name) {
+        int end = name.length() - suffix.length();
+        return name.substring(name.lastIndexOf('.', end - 1) + 1, end);
     }
 
     private String endOfName(TopicId topic) {

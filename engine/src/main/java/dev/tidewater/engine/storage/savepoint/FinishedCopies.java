@@ -31,9 +31,4 @@ public final class FinishedCopies {
                 : Optional.of(
                         ByteBuffer.wrap(store.read(note.get(), 0, Long.BYTES)).getLong());
     }
-
-    /** A job must find the notes in whichever store it starts from, even if they were left for an import's original. */
-    public void copyTo(ObjectStore other) throws IOException {
-        CopyNotes.FINISHED.keep(CopyNotes.FINISHED.list(store), store, other);
-    }
 }
