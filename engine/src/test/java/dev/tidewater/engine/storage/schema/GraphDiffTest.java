@@ -15,7 +15,6 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
-import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -93,8 +92,7 @@ class GraphDiffTest {
                 .replacements()
                 .predecessorOf("new");
 
-        KnownBug.expectFailure(
-                "KV6", "Expecting an empty Optional", () -> assertThat(floor).isEmpty());
+        assertThat(floor).isEmpty();
     }
 
     @Test
@@ -134,6 +132,47 @@ class GraphDiffTest {
         assertThat(obstacle(once, sharing))
                 .contains("its stage second would join with a table that lacks all the rows which stage rows has read");
         assertThat(obstacle(once, asAdvised)).isEmpty();
+    }
+
+    @Test
+    void aNewJoinMayReadItsTableAgainAlthoughAKeptStageFollows() {
+        Job running = job(pipeline ->
+                counted("last", joined("first", pipeline.from(reading("in")), pipeline.table(reading("rows")))));
+        Job next = job(pipeline -> counted(
+                "last",
+                joined(
+                        "second",
+                        pipeline.from(reading("in")),
+                        pipeline.table(reading("rows").named("again")))));
+
+        assertThat(List.of(StartKind.EARLIEST, StartKind.FIXED)).allSatisfy(start -> {
+            GraphDiff diff = diff(running, next, Map.of("again", start));
+            assertThat(diff.isKept("last")).isTrue();
+            assertThat(diff.obstacle(diff.drops())).isEmpty();
+            assertThat(diff.replacements().predecessorOf("again")).isEmpty();
+        });
+    }
+
+    @Test
+    void aNewJoinIsRefusedATableWhoseStartIsHeldBack() {
+        Job running = job(pipeline -> pipeline.from(reading("rows")));
+        Function<Boolean, Job> next = readsTwice -> job(pipeline -> {
+            Flow<String, String> rows = pipeline.from(reading("rows").named("new"));
+            rows.to(OUT);
+            return joined(
+                    "join",
+                    pipeline.from(reading("in")),
+                    readsTwice
+                            ? pipeline.table(reading("rows").named("again"))
+                            : rows.byKey()
+                                    .reduce("latest", (_, row) -> row)
+                                    .byKey(Codecs.STRING)
+                                    .asTable());
+        });
+        Map<String, StartKind> starts = Map.of("new", StartKind.FIXED, "again", StartKind.FIXED);
+
+        assertThat(obstacle(running, next.apply(false), starts)).contains("Read that topic a second time");
+        assertThat(obstacle(running, next.apply(true), starts)).isEmpty();
     }
 
     @Test
@@ -341,7 +380,8 @@ class GraphDiffTest {
     }
 
     private static GraphDiff diff(Job running, Job next, Map<String, StartKind> starts) {
-        return new GraphDiff(JobSchema.of(running, List.of()), List.of("out", "old"), next, starts);
+        return new GraphDiff(
+                JobSchema.of(running, List.of()), List.of("out", "old"), Lineage.of(running), next, starts);
     }
 
     /** With consent to every drop. */
