@@ -16,4 +16,5 @@ From feature level 1 every commit or control record of over 2.4 MB goes in parts
 ## Test
 `RecordsInPartsTest.noRecordIsMoreThanTenSecondsOfTheLowestReadQuotaThoughTheTopicWouldTakeIt` and `aRecordThatNoReaderCouldReadIsNotSentWhole`, each with a planted bug. `BetweenStagesTest` now adds up a commit's parts, so that it still limits the whole.
 
-The first case's script sends load until it sees a batch of 5.5 MB. That never comes now, so it sends 100 MB more, and the failover ends but cannot read all that within its 100 s under the quota. With the threshold at 1.5 MB it stops at the same carrying commit on both builds. Then d85756c7 fails, and this build passes.
+The first case's script sends load until it sees a batch of 5.5 MB. That never comes now, so it sends 100 MB more. The failover then took about the 100 s that the script allows,
+which was another bug, [BX1](bug-BX1-failover-reads-an-old-burst.md). With both fixes the script passes unchanged.

@@ -16,7 +16,9 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.ports.SimPartition;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +111,37 @@ class StuckOutputTest extends StagedJob {
     private void restart(List<Machine> machines) {
         machines.forEach(Machine::losePower);
         machines.forEach(cluster::boot);
+    }
+
+    @Test
+    void aFailoverLongAfterABurstDoesNotReadTheBurstAgain() {
+        startAndServeEveryKey();
+        Runnable mend = cluster.kafka().takeOffline(Ledger.DEAD_LETTERS);
+        Map<Partition, Integer> journalBytes = new HashMap<>();
+        cluster.kafka().observe((partition, _, entry) -> {
+            if (partition.topic().equals(Cluster.TOPICS.journal())) {
+                journalBytes.merge(partition, entry.value().length, Integer::sum);
+            }
+        });
+        senders.sendLargeRubbish();
+        while (journalBytes.values().stream()
+                .allMatch(bytes -> bytes < 8 * scenario.settings().commitBytes())) {
+            senders.touchEveryKey();
+            world.timeline().runFor(20 * MILLIS);
+        }
+        List<SimPartition> journals = List.copyOf(cluster.kafka().partitions(Cluster.TOPICS.journal()));
+        List<Long> ends =
+                journals.stream().map(journal -> journal.extent().end()).toList();
+
+        world.timeline().runFor(2 * scenario.settings().snapshotAge().toNanos());
+
+        assertThat(journals)
+                .zipSatisfy(
+                        ends,
+                        (journal, end) -> assertThat(journal.extent().start()).isGreaterThanOrEqualTo(end));
+        restart(cluster.workers());
+        mend.run();
+        serveEveryKey();
     }
 
     @Test

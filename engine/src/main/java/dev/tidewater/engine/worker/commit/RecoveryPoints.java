@@ -16,8 +16,11 @@ final class RecoveryPoints {
 
     private static final int COMMITS_BETWEEN_CARRIES = 16;
 
-    /** So that carrying adds at most an eighth to the journal. */
+    /** So that carrying adds at most an eighth to a busy journal. */
     private static final int BACKLOGS_BETWEEN_CARRIES = 8;
+
+    /** After snapshot-age less will do, or a failover would read nine backlogs however long ago they were written. */
+    private static final int BACKLOGS_BEHIND_AN_OLD_POINT = 2;
 
     private final Loop loop;
     private final Settings settings;
@@ -49,9 +52,13 @@ final class RecoveryPoints {
     }
 
     boolean isCarryDue(long backlogBytes) {
-        long enoughBytes = Math.max(
-                (long) COMMITS_BETWEEN_CARRIES * settings.commitBytes(), BACKLOGS_BETWEEN_CARRIES * backlogBytes);
+        long ageNanos = loop.nanos() - movedNanos;
+        long enoughBytes = ageNanos > settings.snapshotAge().toNanos()
+                ? Math.max(settings.commitBytes(), BACKLOGS_BEHIND_AN_OLD_POINT * backlogBytes)
+                : Math.max(
+                        (long) COMMITS_BETWEEN_CARRIES * settings.commitBytes(),
+                        BACKLOGS_BETWEEN_CARRIES * backlogBytes);
         return bytesSinceMove > enoughBytes
-                && loop.nanos() - movedNanos > 2 * settings.failureTimeout().toNanos();
+                && ageNanos > 2 * settings.failureTimeout().toNanos();
     }
 }
