@@ -1,23 +1,36 @@
 # RC3. A backlog of large records in one partition took over three minutes
 
-**Open.** Rank 3, outage. No answer was wrong.
+**Fixed.** Rank 3, outage. No answer was wrong.
 
 ## How it showed
 Seed 8039 of [the release checks of 0.2](../runs/promise-checks.md#the-release-checks-of-02) failed PR16 and PR41. The trial `backlog` puts 20,000 records of 60 kB into one partition, compressed with zstd.
 Their range advanced without a gap, at about 90 records or 5 MB a second. After three minutes it had about a minute's work left, and `status` said that it was behind.
 
 ## Cause
-The worker's log puts about 90% of the range's wait down to `commit` and `input`, and both mean that its queue was empty. The engine thread ran for 14% of the time, and was idle for nearly half. So the reads set the pace.
+A range has one read in flight, and no read returned more than 1 MiB, which is 17 of these records. Each read costs a fetch, and in a stage with event time also a question to the brokers about growth.
+So round trips set the pace, while the engine thread was idle for a third of the time and the pool for large records was unused.
 
-The check's `cache-bytes=12MiB` leaves a worker the least memory for input, and [`InputBudget`](bug-L2-input-budget.md) shares that equally among its 14 ranges, whether they need it or not.
-A read may then return 0.86 MiB, which is about 15 of these records, and a range has one read in flight. It follows that about six reads a second were made. The brokers used two of the run's four cores meanwhile.
-Where a read's time went was not measured.
+These are the means of 106 such reads in the trial, on four cores of which the brokers used two:
 
-The trial was then run alone on this build and on `f82a90be`, side by side on four cores each. In the same minute, the range advanced by 88 records a second on this build and by 105 on that one.
-Both missed the three minutes, so the slowness is not new. Each build ran its own version of the check and its job, so one pair cannot say whether the difference is real.
+| step | time |
+| --- | --- |
+| fetching and unpacking | 61 ms |
+| asking whether the topic has grown | 103 ms |
+| until the next read is sent | 41 ms |
 
-## Design for a fix
-Time such a read first. A range that is behind could also borrow the shares that other ranges do not use.
+That makes 84 records a second.
+
+**A wrong guess.** This page first blamed the small `cache-bytes`, and proposed to borrow other ranges' shares. The timed reads already had the full 1 MiB that any worker allows.
+
+## Fix
+A range that has run dry in a backlog of records of 8 KiB or more borrows a read of 4 MiB from the pool of [`InputBudget`](bug-L2-input-budget.md). It gets one loan for each answer that finds its queue empty,
+so a range that is slow or stands still stops borrowing. All such loans of a worker are at most 8 MiB, and no range waits for one.
+
+With the same seed and cores, 304bd8cc0 missed the three minutes, and the fixed build was at rest after 110 s and passed. That is one run of each.
+
+Some ranges read as they did before: those that share a partition with another range of their worker, and those that find the 8 MiB lent out.
+
+**Cost.** The least pool grows from 21 to 29 MiB, so that these loans take nothing from single large records. The default pool of 64 MiB is unchanged. Nothing depends on the number of workers or output partitions.
 
 ## Test
-None is marked as expected to fail, since the failure depends on the machine's speed. `promises/check.sh SEED 0 trials=backlog` makes the backlog.
+`LargeRecordBacklogTest` in the simulator, two cases in `InputBudgetTest` for the bound, and `promises/check.sh 8039 0 trials=backlog`.

@@ -62,6 +62,9 @@ abstract class StagedFleet {
     /** By partition, where each key is to get some other number than one. */
     final Map<Integer, Integer> eventsPerRound = new HashMap<>();
 
+    /** The value of every event. */
+    byte[] value = new byte[0];
+
     /** How long each event keeps its worker busy. */
     long eventNanos;
 
@@ -255,13 +258,13 @@ abstract class StagedFleet {
     }
 
     /** The records are stamped a day ago, as in a backfill, so nothing can go by their timestamps. */
-    private void send(String key, int events) {
+    void send(String key, int events) {
         if (events == 0) {
             return;
         }
         Objects.requireNonNull(unansweredNanos.get(key))
                 .addAll(Collections.nCopies(events, world.timeline().now()));
-        Entry record = new Entry(Codecs.STRING.encode(key), new byte[0], List.of());
+        Entry record = new Entry(Codecs.STRING.encode(key), value, List.of());
         cluster.kafka()
                 .partitions(INPUT)
                 .get(scenario.partitionOf(key))

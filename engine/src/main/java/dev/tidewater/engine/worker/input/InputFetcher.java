@@ -313,10 +313,15 @@ public final class InputFetcher {
         for (List<InputQueue> open : queues.values()) {
             open.sort(Comparator.comparingLong(InputQueue::readOffset));
             for (InputQueue queue : open) {
-                if (!wantsRead(queue, now)) {
+                // Ranges of one partition share their reads, and a loan pays for only one of them.
+                boolean borrowsForBacklog = open.size() == 1 && budget.canLendForBacklog(queue, readBytes);
+                if (!wantsRead(queue, borrowsForBacklog, now)) {
                     continue;
                 }
-                if (queue.nextRecordBytes() > readBytes) {
+                if (borrowsForBacklog) {
+                    InputBudget.Loan loan = budget.lendForBacklog(queue, now);
+                    read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
+                } else if (queue.nextRecordBytes() > readBytes) {
                     // A range that cannot get to the record at once would only keep others waiting.
                     if (queue.hasStarted() && queue.isEmpty() && queue.readOffset() < queue.clearedUntil) {
                         queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;
@@ -415,13 +420,13 @@ public final class InputFetcher {
         return queue.queuedBytes() < readAheadBytes() && budget.hasRoomIn(queue);
     }
 
-    private boolean wantsRead(InputQueue queue, long now) {
+    private boolean wantsRead(InputQueue queue, boolean borrowsRoom, long now) {
         if ((queue.partitionCheck().hasGrown() && !PreloadOffsets.contains(queue.readOffset())) || isTruncated(queue)) {
             return false;
         }
         if (!mayTakeRecords(queue)
                 || deletedRows.isScanning(queue.partition())
-                || !hasRoomIn(queue)
+                || !(borrowsRoom || hasRoomIn(queue))
                 || now < queue.retryAtNanos) {
             return false;
         }

@@ -121,6 +121,9 @@ public final class InputQueue implements RangeInput {
     /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
     private boolean heldBack;
 
+    /** The mean size of the records in the last answer, if that found the queue empty and was taken whole. Otherwise it is 0. */
+    int awaitedRecordBytes;
+
     Optional<Problem> problem = Optional.empty();
 
     /** Why the watermark stands still although the partition seems idle. */
@@ -561,6 +564,10 @@ public final class InputQueue implements RangeInput {
         return nextRecordBytes;
     }
 
+    long unreadOffsets() {
+        return Math.max(endOffset, readOffset) - readOffset;
+    }
+
     /** Until it has seen the end of its partition, it may be. */
     boolean isBehind() {
         return readOffset < endOffset || endOffset == UNSEEN;
@@ -604,9 +611,13 @@ public final class InputQueue implements RangeInput {
         nextRecordBytes = records.nextRecordBytes();
         heldBack =
                 batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
+        awaitedRecordBytes = 0;
         if (readOffset < records.nextOffset()) {
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
             readOffset = share.untilOffset;
+            if (shares.isEmpty() && readOffset == records.nextOffset()) {
+                awaitedRecordBytes = batch.bytes() / Math.max(1, records.count());
+            }
             nextRecordBytes = readOffset == records.nextOffset() ? nextRecordBytes : 0;
             readEnds = readEnds.after(records);
             idleWatermark = WatermarkRule.NONE;

@@ -105,6 +105,30 @@ class InputBudgetTest {
     }
 
     @Test
+    void backlogsOfLargeRecordsBorrowNoMoreThanTwoLongReadsTogether() {
+        valueBytes = _ -> 60_000;
+        open(0, 10);
+
+        run(20, queues);
+
+        assertThat(mostBytes).isBetween(12L << 20, (10L + 8) << 20);
+        assertThat(queues).allMatch(queue -> queue.position() >= 20 * 17);
+    }
+
+    @Test
+    void rangesThatStandStillWithLongReadsHoldUpNeitherABacklogNorALargeRecord() {
+        valueBytes = partition -> partition < 11 ? 60_000 : LARGE;
+        open(0, 10);
+        run(5, List.of());
+        open(10, 13);
+
+        run(20, List.of(queues.get(10), queues.get(12)));
+
+        assertThat(queues.get(10).position()).isGreaterThanOrEqualTo(20 * 17);
+        assertThat(queues.get(12).position()).isGreaterThan(10);
+    }
+
+    @Test
     void largeRecordsOnEveryPartitionAreReadInTurn() {
         valueBytes = _ -> LARGE;
         open(0, 320);
