@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -29,8 +30,8 @@ final class LayerRoute {
     private final BooleanSupplier isStoreOnly;
     private final BooleanSupplier isUrgent;
 
-    /** Those that have said that they lack this layer, or whose copy of its root was damaged. */
-    private final Set<Source> lacking = new HashSet<>();
+    /** The workers that have said that they lack this layer, or whose copy of its root was damaged. All of a worker's epochs share its files. */
+    private final Set<Address> lacking = new HashSet<>();
 
     private final List<Asked> unanswered = new ArrayList<>();
 
@@ -101,7 +102,7 @@ final class LayerRoute {
     }
 
     void passOver(Source source) {
-        lacking.add(source);
+        lacking.add(source.address());
     }
 
     /** Every earlier owner is then worth asking again. */
@@ -117,6 +118,6 @@ final class LayerRoute {
     private Stream<Source> holders() {
         return sources.usable()
                 .filter(source -> source.range().slice().overlaps(layer.slice()))
-                .filter(source -> !lacking.contains(source) && !isStoreOnly.getAsBoolean());
+                .filter(source -> !lacking.contains(source.address()) && !isStoreOnly.getAsBoolean());
     }
 }

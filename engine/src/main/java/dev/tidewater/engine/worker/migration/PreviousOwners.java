@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -161,15 +162,30 @@ final class PreviousOwners {
         return facilities.settings().failureTimeout().dividedBy(2);
     }
 
-    /** Asks for one piece of a background transfer, whose size is not known, when the pacer allows. */
+    /**
+     * Asks for one piece of a background transfer, whose size is not known, when the pacer allows.
+     *
+     * @param isWanted is asked when the piece's turn comes, since the range may have moved on by then
+     * @param onUnwanted runs instead of {@code then}
+     */
     <T extends Response> void askPaced(
-            CopyRank rank, Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
+            CopyRank rank,
+            Source source,
+            Request.OfSource request,
+            Class<T> answer,
+            BooleanSupplier isWanted,
+            Runnable onUnwanted,
+            Consumer<Optional<T>> then) {
         MigrationThrottle pacer = facilities.pacer();
         Consumer<Optional<T>> charge = piece -> piece.ifPresent(it -> pacer.chargeFor(rank, it));
-        pacer.ask(
-                () -> rank,
-                MigrationThrottle.UNKNOWN_BYTES,
-                ended -> askInBulk(source, request, answer, ended, charge.andThen(then)));
+        pacer.ask(() -> rank, MigrationThrottle.UNKNOWN_BYTES, ended -> {
+            if (isWanted.getAsBoolean()) {
+                askInBulk(source, request, answer, ended, charge.andThen(then));
+            } else {
+                ended.run();
+                onUnwanted.run();
+            }
+        });
     }
 
     /**

@@ -282,11 +282,18 @@ final class SpanCopy {
                 return;
             }
             Request.ReadSpan request = new Request.ReadSpan(span, nextCommit);
-            sources.askPaced(CopyRank.SPANS, source, request, Response.Sections.class, answer -> {
-                if (isAwaited()) {
-                    answer.ifPresentOrElse(piece -> onPiece(source, piece), this::onNoSource);
-                }
-            });
+            sources.askPaced(
+                    CopyRank.SPANS,
+                    source,
+                    request,
+                    Response.Sections.class,
+                    () -> isAwaited() && isNeeded,
+                    () -> pull(source),
+                    answer -> {
+                        if (isAwaited()) {
+                            answer.ifPresentOrElse(piece -> onPiece(source, piece), this::onNoSource);
+                        }
+                    });
         }
 
         private void onPiece(Source source, Response.Sections piece) {

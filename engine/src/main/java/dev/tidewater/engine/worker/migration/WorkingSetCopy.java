@@ -176,6 +176,8 @@ final class WorkingSetCopy {
                 source,
                 request,
                 Response.WorkingSet.class,
+                () -> !stopped,
+                this::onSourceDone,
                 answer -> answer.ifPresentOrElse(piece -> onPiece(source, piece), this::onFailure));
     }
 

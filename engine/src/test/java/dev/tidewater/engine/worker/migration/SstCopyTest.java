@@ -72,6 +72,19 @@ class SstCopyTest implements Tasks, Network {
     private long landedAt;
     private int failedTasks;
     private boolean isSourceBusy;
+    private int oldWorkers = Integer.MAX_VALUE;
+
+    @Test
+    void aWorkerThatLacksAFileIsAskedOnceHoweverManyOfTheEarlierEpochsItHad() throws IOException {
+        oldWorkers = 2;
+        SstCopy copy = copyOf(SstView.of(soundRun()), 30);
+        held.replaceAll((_, _) -> new Slice(0, 1));
+
+        finish(copy);
+
+        assertThat(lineage.isLocal()).isTrue();
+        assertThat(asked).hasSize(2).doesNotHaveDuplicates();
+    }
 
     @Test
     void aSourceThatSaysItIsBusyIsSparedTheRestOfAFile() throws IOException {
@@ -339,7 +352,7 @@ class SstCopyTest implements Tasks, Network {
         List<Grant.Predecessor> predecessors = new ArrayList<>();
         for (Slice slice : earlierSlices) {
             Epoch epoch = new Epoch(earlier.size() + 1);
-            Address owner = new Address("old:" + epoch.number());
+            Address owner = new Address("old:" + epoch.number() % oldWorkers);
             held.put(owner, slice);
             earlier.add(new Grant.Source(epoch, new Range(0, slice), owner));
             predecessors.add(new Grant.Predecessor(epoch, Optional.empty()));
