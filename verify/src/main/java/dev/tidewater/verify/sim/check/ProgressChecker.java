@@ -7,6 +7,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.problem.OutputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
@@ -15,11 +16,11 @@ import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.World;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /** P5: when faults stop, everything catches up, every move ends and all garbage is collected, with no operator. */
@@ -38,6 +39,8 @@ public final class ProgressChecker {
     private final Cluster cluster;
     private final Supplier<Optional<JobStatus>> status;
     private final long cacheBytes;
+    private final long copyBytesPerSecond;
+    private BiPredicate<JobStatus, Problem> isDeserved = (_, _) -> false;
 
     /** @param status the latest that an operator has seen */
     public ProgressChecker(World world, Scenario scenario, Cluster cluster, Supplier<Optional<JobStatus>> status) {
@@ -45,6 +48,12 @@ public final class ProgressChecker {
         this.cluster = cluster;
         this.status = status;
         this.cacheBytes = scenario.settings().cacheBytes();
+        this.copyBytesPerSecond = scenario.settings().transferBytesPerSecond();
+    }
+
+    /** A job at rest may then still report misplaced input, as it must for ten minutes, if the workload has given cause. */
+    public void knowOf(StrayShares strays) {
+        isDeserved = strays::explain;
     }
 
     /** Lets time pass until nothing is in the way of a goal. */
@@ -57,13 +66,13 @@ public final class ProgressChecker {
     /** As {@link #await}, for a job that has work to do. The minute may go on slow work, but not on none. */
     public void awaitWithoutStalls(String goal, Supplier<Optional<String>> obstacle) {
         Timeline timeline = patience.world().timeline();
-        List<Object> last = new ArrayList<>();
+        // Working sets and spans come before any file lands, and a low fixed rate can make that take longer than a
+        // stall.
+        Headway headway = new Headway(copyBytesPerSecond * (LONGEST_STALL_NANOS / Timeline.SECONDS) * 2 / 3);
         long[] movedNanos = {timeline.now()};
         await(goal, () -> {
-            List<Object> now = positions();
-            if (!now.equals(last) || isWaitingOutRequests()) {
-                last.clear();
-                last.addAll(now);
+            if (status.get().map(Headway.Sample::of).map(headway::advancesWith).orElse(false)
+                    || isWaitingOutRequests()) {
                 movedNanos[0] = timeline.now();
             }
             Optional<String> left = obstacle.get();
@@ -73,18 +82,6 @@ public final class ProgressChecker {
             }
             return left;
         });
-    }
-
-    /** State that lands is progress too, but only while no event waits. */
-    private List<Object> positions() {
-        List<Object> positions = new ArrayList<>();
-        status.get().ifPresent(job -> {
-            job.ranges().forEach(range -> positions.add(List.of(range.epoch(), range.phase(), range.offset())));
-            if (job.ranges().stream().allMatch(range -> range.lag() == 0)) {
-                positions.add(job.plan().bytesLanded());
-            }
-        });
-        return positions;
     }
 
     /** A publisher that takes over from another may have to wait until no earlier request can still arrive. */
@@ -117,7 +114,8 @@ public final class ProgressChecker {
                 != (long) job.partitions() * Keys.HASH_LIMIT) {
             return Optional.of("the ranges do not cover the input");
         }
-        if (active == job.wantedWorkers() && !job.problems().isEmpty()) {
+        if (active == job.wantedWorkers()
+                && !job.problems().stream().allMatch(problem -> isDeserved.test(job, problem))) {
             return Optional.of("the job reports a problem");
         }
         PartitionIds ids = PartitionIds.consecutive(List.of(job.partitions()));
