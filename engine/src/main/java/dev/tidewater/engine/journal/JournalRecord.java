@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
@@ -132,7 +133,8 @@ public sealed interface JournalRecord {
             @Field(31) Optional<FutureRecord> futureRecord,
             @Field(60) List<StateNote> notes,
             @Field(380) List<AddedSource.Advance> added,
-            @Field(300) Optional<BroadcastPast> broadcastPast) {
+            @Field(300) Optional<BroadcastPast> broadcastPast,
+            @Field(442) Optional<EndConfirmation> confirmation) {
         /** Of a range with one source. */
         public Section(
                 Epoch epoch,
@@ -153,6 +155,7 @@ public sealed interface JournalRecord {
                     futureRecord,
                     notes,
                     List.of(),
+                    Optional.empty(),
                     Optional.empty());
         }
 
@@ -164,6 +167,7 @@ public sealed interface JournalRecord {
             Checkpoint after = (broadcastPast.isEmpty() ? before : before.withBroadcastPast(broadcastPast))
                     .advancedTo(offset, watermark)
                     .advancedBy(added)
+                    .confirmedAt(confirmation)
                     .withReadEnds(readEnds)
                     .afterSkipping(skippedTimers)
                     .noting(notes);
@@ -181,7 +185,8 @@ public sealed interface JournalRecord {
                     futureRecord,
                     others,
                     added,
-                    broadcastPast);
+                    broadcastPast,
+                    confirmation);
         }
     }
 

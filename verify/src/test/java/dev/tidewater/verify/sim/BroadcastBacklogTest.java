@@ -212,6 +212,32 @@ class BroadcastBacklogTest extends StagedPrices {
         assertHealthyWith(2L, 0L, 2L);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void whatWasCompactedAmongLaterChangesIsNoQuestion(Outage outage) {
+        during(outage, () -> {
+            List.of("new", "sum").forEach(this::use);
+            price("other", "10");
+            List.of("20", "30").forEach(price -> price("new", price));
+            only(ROWS).compactByKey();
+        });
+
+        assertHealthyWith(0L, 1L);
+    }
+
+    @Test
+    void aPausedWorkerAsksIfKafkaHasCompactedTheSuccessorOfTheLastRowThatItRead() {
+        Runnable wake = begin(Outage.PAUSE);
+        price("key", "4");
+        price("key", "5");
+        useAndChangeAndCompact();
+        wake.run();
+        pass(40);
+        answerAsAdvised(JoinOrder.ARRIVAL);
+
+        assertHealthyWith(2L);
+    }
+
     @Test
     void aRangeThatIsIdleThroughMoreChangesThanAreKeptGoesOn() {
         changeMebibytes(80);

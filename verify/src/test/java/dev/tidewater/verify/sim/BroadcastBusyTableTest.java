@@ -10,6 +10,7 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,10 +67,20 @@ class BroadcastBusyTableTest {
         }
         job.pass(30);
 
-        assertThat(job.problems()).noneMatch(problem -> problem.contains("order-join"));
+        assertThat(problemsBesideASlowWorker(job)).isEmpty();
         assertThat(job.counts().size()).isEqualTo(PRICES_SENT - 1);
         assertThat(job.counts().stream().filter(ahead -> ahead < 0 || ahead > mostAhead))
                 .isEmpty();
+    }
+
+    /** A worker that was paused again and again is set aside as slow, which may leave the job one short. */
+    private static List<String> problemsBesideASlowWorker(Staged job) {
+        List<String> problems = new ArrayList<>(job.problems());
+        if (problems.removeIf(problem -> problem.contains("It was found slow: it keeps losing touch"))) {
+            problems.removeIf(problem ->
+                    problem.startsWith("3 workers are wanted and 2 are at work; the rest are given no ranges"));
+        }
+        return problems;
     }
 
     private static Runnable strike(Staged job, Random random) {

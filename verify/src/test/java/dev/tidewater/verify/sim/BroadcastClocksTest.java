@@ -1,5 +1,8 @@
 package dev.tidewater.verify.sim;
 
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.KnownBug;
@@ -10,6 +13,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Some sender of events or of prices has a wrong clock. An event's result is the price of its key. */
 class BroadcastClocksTest extends StagedPrices {
+    private static final int CALM_EVENTS = 25;
+
     BroadcastClocksTest() {
         super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                 .readingBroadcast(PRICES)
@@ -62,6 +67,35 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(1L, 1L, 2L);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "PAUSE, 300, 0",
+        "FAILOVER, 300, 0",
+        "RESTORE, 300, 0",
+        "PAUSE, 0, -300",
+        "RESTART, 0, -300",
+        "FAILOVER, 300, -300",
+        "FAILOVER, 300, 300",
+        "FAILOVER, -300, -300",
+        "FAILOVER, 0, 0"
+    })
+    void aSmallErrorThatWasSteadyInCalmShiftsNoRow(Outage outage, long eventAgeMillis, long rowAgeMillis) {
+        alternateInCalm(eventAgeMillis, rowAgeMillis);
+        during(outage, () -> useBetweenTwoChanges(eventAgeMillis, rowAgeMillis));
+
+        assertThat(problems()).isEmpty();
+        assertThat(laterResults()).hasSize(CALM_EVENTS + 1).endsWith(2L);
+    }
+
+    @Test
+    void oneSoundEventEndsTheAllowanceForASmallError() {
+        alternateInCalm(300, 0);
+        use("key");
+        during(Outage.FAILOVER, () -> useBetweenTwoChanges(0, 0));
+
+        assertThat(laterResults()).hasSize(CALM_EVENTS + 2).endsWith(2L);
+    }
+
     @Test
     void aSenderWhoseClockFallsBehindInTheOutageMissesNoChange() {
         during(Outage.PAUSE, () -> {
@@ -70,5 +104,20 @@ class BroadcastClocksTest extends StagedPrices {
         });
 
         KnownBug.expectFailure("BV6a", "[1L]", () -> assertHealthyWith(2L));
+    }
+
+    private void alternateInCalm(long eventAgeMillis, long rowAgeMillis) {
+        for (int event = 0; event < CALM_EVENTS; event++) {
+            write(ROWS, "key", "1", rowAgeMillis);
+            write(INPUT, "key", "0", eventAgeMillis);
+        }
+    }
+
+    private void useBetweenTwoChanges(long eventAgeMillis, long rowAgeMillis) {
+        produce(ROWS, 2, rowAgeMillis);
+        world.timeline().runFor(50 * MILLIS);
+        produce(INPUT, 0, eventAgeMillis);
+        world.timeline().runFor(50 * MILLIS);
+        produce(ROWS, 3, rowAgeMillis);
     }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The lookup comes after a {@code keyBy}, a window of ten seconds, or both. An event's time is its timestamp. */
@@ -85,18 +86,19 @@ class BroadcastStagesTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"WINDOW", "KEY_BY_AND_WINDOW", "WINDOW_AND_KEY_BY"})
-    void aWindowInABacklogSeesNoOlderRowsThanInCalm(Shape shape) {
+    @CsvSource({
+        "WINDOW, PAUSE", "KEY_BY_AND_WINDOW, PAUSE", "WINDOW_AND_KEY_BY, PAUSE",
+        "WINDOW, FAILOVER", "KEY_BY_AND_WINDOW, FAILOVER", "WINDOW_AND_KEY_BY, FAILOVER"
+    })
+    void aWindowInABacklogSeesNoOlderRowsThanInCalm(Shape shape, StagedPrices.Outage outage) {
         List<Long> calm = resultsOf(shape, StagedPrices.Outage.NONE);
 
         assertThat(calm.stream().distinct()).hasSizeGreaterThan(8);
-        for (StagedPrices.Outage outage : List.of(StagedPrices.Outage.PAUSE, StagedPrices.Outage.FAILOVER)) {
-            List<Long> results = resultsOf(shape, outage);
-            assertThat(results)
-                    .isSorted()
-                    .zipSatisfy(calm, (row, inCalm) -> assertThat(row).isGreaterThanOrEqualTo(inCalm));
-            KnownBug.expectFailure("KN4b", "60L", () -> assertThat(results).isEqualTo(calm));
-        }
+        List<Long> results = resultsOf(shape, outage);
+        assertThat(results)
+                .isSorted()
+                .zipSatisfy(calm, (row, inCalm) -> assertThat(row).isGreaterThanOrEqualTo(inCalm));
+        KnownBug.expectFailure("KN4b", "60L", () -> assertThat(results).isEqualTo(calm));
     }
 
     private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage) {
@@ -126,6 +128,25 @@ class BroadcastStagesTest {
 
         assertThat(job.problems()).isEmpty();
         assertThat(job.counts()).hasSize(4).isSorted().startsWith(1L).endsWith(2L, 2L);
+        KnownBug.expectFailure(
+                "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whatWasCompactedWhileALaterStageWasIdleIsNoQuestion(StagedPrices.Outage outage) {
+        Staged job = new Staged(Shape.KEY_BY);
+        job.start();
+        job.price("key", null);
+        List.of("1", "2").forEach(price -> job.price("other", price));
+        job.pass(320);
+        job.only(StagedJoin.ROWS).clean(job.world.timeline().wallMillis());
+        job.during(outage, () -> {
+            job.use("key");
+            job.price("key", "3");
+        });
+
+        job.assertHealthyWith(0L);
     }
 
     @Test
@@ -174,6 +195,20 @@ class BroadcastStagesTest {
         });
 
         KnownBug.expectFailure("KN4b", "[2L]", () -> assertThat(job.counts()).containsExactly(1L));
+    }
+
+    @Test
+    void aWindowMissesNoChangeIfItIsClosedByASenderWhoseClockFellBehindInTheOutage() {
+        Staged job = new Staged(Shape.WINDOW);
+        job.start();
+        job.during(StagedPrices.Outage.PAUSE, () -> {
+            job.pass(20);
+            job.price("key", "2");
+            job.write(StagedCounts.INPUT, "key", "0", 3_000);
+        });
+
+        assertThat(job.problems()).isEmpty();
+        assertThat(job.counts()).containsExactly(2L);
     }
 
     @Test

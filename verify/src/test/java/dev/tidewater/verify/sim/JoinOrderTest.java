@@ -48,6 +48,47 @@ class JoinOrderTest extends StagedJoin {
     }
 
     @ParameterizedTest
+    @CsvSource({"STAMPS, 1, false", "ARRIVAL, 2, false", "ARRIVAL, 2, true"})
+    void aNewOwnerAsksAboutAnEventThatIsStampedBeforeTheLastOneConfirmedAnEnd(
+            JoinOrder answer, long row, boolean doAllCrash) {
+        produce(INPUT, 0, 0);
+        pass(1);
+        List<Machine> victims = doAllCrash ? cluster.machines() : cluster.workers();
+        victims.forEach(Machine::kill);
+        produce(ROWS, 2, 0);
+        pass(3);
+        produce(INPUT, 0, 8_000);
+        victims.forEach(cluster::boot);
+        pass(30);
+        assertThat(laterResults()).containsExactly(1L);
+        assertThat(problems().toString()).contains(new Remedy.OrderJoin("joined", answer).command());
+
+        order(new Remedy.OrderJoin("joined", answer));
+
+        assertHealthyWith(1L, row);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "20000, 0", "3600000, 0", "0, 20000", "-20000, 0", "0, -20000"})
+    void aNewOwnerBelievesSoundStampsWhateverItsClockAndTheLastOwners(long oldSkewMillis, long newSkewMillis) {
+        worker().loop().setWallSkewMillis(oldSkewMillis);
+        for (int event = 0; event < 2; event++) {
+            produce(INPUT, 0, 0);
+            pass(2);
+        }
+        cluster.machines().forEach(Machine::kill);
+        produce(INPUT, 0, 0);
+        pass(3);
+        produce(ROWS, 2, 0);
+        pass(60);
+        cluster.machines().forEach(cluster::boot);
+        worker().loop().setWallSkewMillis(newSkewMillis);
+        pass(90);
+
+        assertThat(laterResults()).containsExactly(1L, 1L, 1L);
+    }
+
+    @ParameterizedTest
     @CsvSource({"STAMPS, 1", "ARRIVAL, 2"})
     void aQuestionOutlastsARestart(JoinOrder answer, long row) {
         holdUpAnEventAcross(2, 200);

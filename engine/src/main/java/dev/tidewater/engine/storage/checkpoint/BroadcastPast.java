@@ -18,6 +18,7 @@ import java.util.stream.Stream;
  * @param backfillMillis the time of the latest change that a backfill has seen
  * @param sentAfterMillis its unread input reached Kafka after this time
  * @param earlyMillis by how much the timestamps of its input were too early when it last kept up, or 0
+ * @param skewMillis by how much they steadily lagged those of its tables then, if that was too little to count as early; or 0
  */
 public record BroadcastPast(
         @Field(1) long sinceMillis,
@@ -26,7 +27,8 @@ public record BroadcastPast(
         @Field(4) long backfillMillis,
         @Field(5) long sentAfterMillis,
         @Field(6) long earlyMillis,
-        @Field(7) List<Table> tables) {
+        @Field(7) List<Table> tables,
+        @Field(value = 441, optional = true) long skewMillis) {
     /** As exports have it. */
     public static final WireFormat<BroadcastPast> FORMAT = new WireFormat<>(BroadcastPast.class, 1);
 
@@ -35,6 +37,7 @@ public record BroadcastPast(
     /**
      * @param prefixes the table as it was at that time, by partition
      * @param aheadMillis by how much the timestamps of its changes have lately been ahead, or 0
+     * @param ends the latest table that the range's worker had some minutes ago. Unlike the prefixes, it advances in an idle range behind a {@code keyBy}
      */
     public record Table(
             @Field(1) String topic,
@@ -42,9 +45,10 @@ public record BroadcastPast(
             @Field(3) long atMillis,
             @Field(4) List<Prefix> prefixes,
             @Field(5) Latest latest,
-            @Field(value = 6, optional = true) long aheadMillis) {
+            @Field(value = 6, optional = true) long aheadMillis,
+            @Field(440) List<Prefix> ends) {
         public Table aheadBy(long millis) {
-            return new Table(topic, topicId, atMillis, prefixes, latest, millis);
+            return new Table(topic, topicId, atMillis, prefixes, latest, millis, ends);
         }
     }
 
@@ -84,13 +88,21 @@ public record BroadcastPast(
                 parts.stream().mapToLong(BroadcastPast::backfillMillis).max().orElseThrow(),
                 parts.stream().mapToLong(BroadcastPast::sentAfterMillis).min().orElseThrow(),
                 parts.stream().mapToLong(BroadcastPast::earlyMillis).max().orElseThrow(),
-                slowest.tables));
+                slowest.tables,
+                parts.stream().mapToLong(BroadcastPast::skewMillis).max().orElseThrow()));
     }
 
     /** For keys that have changed partitions, so that a slice no longer says which they are. */
     public BroadcastPast withoutLeads() {
         return new BroadcastPast(
-                sinceMillis, reachedMillis, List.of(), backfillMillis, sentAfterMillis, earlyMillis, tables);
+                sinceMillis,
+                reachedMillis,
+                List.of(),
+                backfillMillis,
+                sentAfterMillis,
+                earlyMillis,
+                tables,
+                skewMillis);
     }
 
     private static Stream<Lead> leadsOf(Checkpoint part) {

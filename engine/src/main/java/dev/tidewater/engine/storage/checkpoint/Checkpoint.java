@@ -225,7 +225,9 @@ public record Checkpoint(
                 .map(each ->
                         AddedSource.startAfter(this, each, history.growths().get(each.generation() - 1)))
                 .forEach(all::add);
-        return withAdded(List.copyOf(all));
+        // A new source may have had records when the others' ends were confirmed.
+        return withSource(all.size() > added.size() ? source.withConfirmation(Optional.empty()) : source)
+                .withAdded(List.copyOf(all));
     }
 
     /** The same state, with more of its added sources behind it. */
@@ -354,6 +356,11 @@ public record Checkpoint(
         return millis == source.unreadSinceMillis() && loadEnd == source.loadEnd()
                 ? this
                 : withSource(source.withUnreadSince(millis).loadingUntil(loadEnd));
+    }
+
+    /** With a later {@link SourcePosition#confirmation}, if there is one. An earlier one is still true of a later offset. */
+    public Checkpoint confirmedAt(Optional<EndConfirmation> later) {
+        return later.isEmpty() ? this : withSource(source.withConfirmation(later));
     }
 
     /** See {@link SourcePosition#pendingTombstones}. */

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  *     While the table loads, that holds only from the load's end on
  * @param loadEnd for a table that is loading, where its partition ended when the load began; or 0
  * @param pendingTombstones those at or beyond the offset that delete rows which the load has taken
+ * @param confirmation for the home partition of a range that reads an input for a join. It holds for all of the range's sources
  */
 public record SourcePosition(
         @Field(3) long offset,
@@ -34,10 +35,12 @@ public record SourcePosition(
         @Field(31) List<FutureRecord> futureRecords,
         @Field(value = 161, optional = true) long unreadSinceMillis,
         @Field(value = 210, optional = true) long loadEnd,
-        @Field(117) Optional<PendingTombstones> pendingTombstones) {
+        @Field(117) Optional<PendingTombstones> pendingTombstones,
+        @Field(442) Optional<EndConfirmation> confirmation) {
     /** At offsets that nobody has read up to. */
     public static SourcePosition at(long offset, long watermark, List<SlicePosition> leads) {
-        return new SourcePosition(offset, watermark, leads, List.of(), List.of(), 0, 0, Optional.empty());
+        return new SourcePosition(
+                offset, watermark, leads, List.of(), List.of(), 0, 0, Optional.empty(), Optional.empty());
     }
 
     /** Where the keys of a slice go on, given the closing checkpoints of the epochs that together held them. */
@@ -62,6 +65,7 @@ public record SourcePosition(
                             new SlicePosition(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
         }
         return at(offset, watermark, leads)
+                .withConfirmation(EndConfirmation.inherit(parts))
                 .withPendingTombstones(parts.stream()
                         .flatMap(part -> part.pendingTombstones.stream())
                         .reduce(PendingTombstones::and))
@@ -85,7 +89,8 @@ public record SourcePosition(
                 keeping(futureRecords, record -> record.offset() >= newOffset),
                 unreadSinceMillis,
                 loadEnd > newOffset ? loadEnd : 0,
-                PendingTombstones.leftAt(newOffset, pendingTombstones));
+                PendingTombstones.leftAt(newOffset, pendingTombstones),
+                confirmation);
     }
 
     SourcePosition withReadEnds(List<LeaderEpochEnd> ends) {
@@ -97,18 +102,19 @@ public record SourcePosition(
                 futureRecords,
                 unreadSinceMillis,
                 loadEnd,
-                pendingTombstones);
+                pendingTombstones,
+                confirmation);
     }
 
     SourcePosition stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
         return new SourcePosition(
-                offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd, pendingTombstones);
+                offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd, pendingTombstones, confirmation);
     }
 
     SourcePosition withUnreadSince(long millis) {
         return new SourcePosition(
-                offset, watermark, leads, readEnds, futureRecords, millis, loadEnd, pendingTombstones);
+                offset, watermark, leads, readEnds, futureRecords, millis, loadEnd, pendingTombstones, confirmation);
     }
 
     SourcePosition loadingUntil(long end) {
@@ -120,7 +126,8 @@ public record SourcePosition(
                 futureRecords,
                 unreadSinceMillis,
                 end > offset ? end : 0,
-                pendingTombstones);
+                pendingTombstones,
+                confirmation);
     }
 
     SourcePosition withPendingTombstones(Optional<PendingTombstones> pending) {
@@ -132,7 +139,21 @@ public record SourcePosition(
                 futureRecords,
                 unreadSinceMillis,
                 loadEnd,
-                PendingTombstones.leftAt(offset, pending));
+                PendingTombstones.leftAt(offset, pending),
+                confirmation);
+    }
+
+    SourcePosition withConfirmation(Optional<EndConfirmation> other) {
+        return new SourcePosition(
+                offset,
+                watermark,
+                leads,
+                readEnds,
+                futureRecords,
+                unreadSinceMillis,
+                loadEnd,
+                pendingTombstones,
+                other);
     }
 
     /** A time before which no record from the offset on was appended, even in a load; or 0. */
@@ -159,7 +180,8 @@ public record SourcePosition(
                 List.of(),
                 unreadSinceMillis,
                 loadEnd,
-                pendingTombstones);
+                pendingTombstones,
+                confirmation);
     }
 
     /** A slice in order, cut at the bounds of these. */

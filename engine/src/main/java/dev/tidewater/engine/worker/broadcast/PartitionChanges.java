@@ -36,9 +36,17 @@ final class PartitionChanges<K, V> {
 
     private record Place(Identity key, long offset) {}
 
-    /** @param sureUntilMillis after this time the key may have had another record than the replaced one, which compaction has removed */
+    /**
+     * @param sureUntilMillis after this time the key may have had another record than the replaced one, which compaction has removed
+     * @param gapEnd no record is missing between this offset and its own
+     */
     private record Change<K, V>(
-            Row<K, V> row, @Nullable Row<K, V> replaced, ChangeTime time, long sureUntilMillis, int rowsBefore) {
+            Row<K, V> row,
+            @Nullable Row<K, V> replaced,
+            ChangeTime time,
+            long sureUntilMillis,
+            int rowsBefore,
+            long gapEnd) {
         Change {
             if (replaced != null) {
                 replaced.onReplaced();
@@ -76,7 +84,15 @@ final class PartitionChanges<K, V> {
     private long confirmedEnd;
 
     private long confirmedMillis;
+
+    /** It had followed the partition this far when compaction overtook it. The records before may be gone, with their successors. */
+    private long followedEnd;
+
     private long gapEnd;
+
+    /** The same among the records so far. A read tells of all its gaps before its first record. */
+    private long passedGapEnd;
+
     private boolean endsWithTombstone;
     private long idleTombstones;
 
@@ -86,7 +102,10 @@ final class PartitionChanges<K, V> {
 
     void onGap(long untilOffset) {
         // A partition is read again when its topic grows.
-        gapEnd = untilOffset > end ? untilOffset : gapEnd;
+        if (untilOffset > end) {
+            followedEnd = confirmedMillis != 0 && gapEnd <= confirmedEnd ? end : followedEnd;
+            gapEnd = untilOffset;
+        }
     }
 
     void onConfirmed(long offset, long askedMillis) {
@@ -102,7 +121,9 @@ final class PartitionChanges<K, V> {
                 .orElse(null);
         boolean isUnsure = isUnsureOf(replaced);
         lastTime = lastTime.next(row.timestampMillis, confirmedMillis, readMillis);
-        Change<K, V> change = new Change<>(row, replaced, lastTime, isUnsure ? confirmedMillis : Long.MAX_VALUE, rows);
+        passedGapEnd = Math.min(row.offset, gapEnd) > end ? Math.min(row.offset, gapEnd) : passedGapEnd;
+        Change<K, V> change =
+                new Change<>(row, replaced, lastTime, isUnsure ? confirmedMillis : Long.MAX_VALUE, rows, passedGapEnd);
         inOrder.add(change);
         byKey.put(change.place(), change);
         byTime.forEach((reading, steps) -> {
@@ -149,7 +170,8 @@ final class PartitionChanges<K, V> {
     void onRepeat(Row<K, V> row) {
         ofKey(row.identity(), byKey.higherEntry(new Place(row.identity(), row.offset)))
                 .filter(next -> next.replaced == null || next.replaced.offset < row.offset)
-                .ifPresent(next -> amend(new Change<>(next.row, row, next.time, Long.MAX_VALUE, next.rowsBefore)));
+                .ifPresent(next ->
+                        amend(new Change<>(next.row, row, next.time, Long.MAX_VALUE, next.rowsBefore, next.gapEnd)));
     }
 
     /** Compaction may have taken what a later pass was to find. */
@@ -161,12 +183,18 @@ final class PartitionChanges<K, V> {
     void endPasses(int presentRows) {
         rows = presentRows;
         unsureEnd = 0;
+        passedGapEnd = gapEnd;
         int rowsBefore = presentRows;
         for (Change<K, V> change : List.copyOf(inOrder).reversed()) {
             boolean isUnsure = isUnsureOf(change.replaced);
             rowsBefore -= countOf(change.row) - countOf(change.replaced);
             amend(new Change<>(
-                    change.row, change.replaced, change.time, isUnsure ? confirmedMillis : Long.MAX_VALUE, rowsBefore));
+                    change.row,
+                    change.replaced,
+                    change.time,
+                    isUnsure ? confirmedMillis : Long.MAX_VALUE,
+                    rowsBefore,
+                    gapEnd));
             unsureEnd = Math.max(unsureEnd, isUnsure ? change.row.offset + 1 : 0);
         }
     }
@@ -178,15 +206,19 @@ final class PartitionChanges<K, V> {
     /**
      * @param recorded what the range knows of the partition from its earlier calls and owners
      * @param isPastRecorded whether that is of an earlier time
+     * @param recordedEnd what the range knows of the partition's end
      */
-    Cut cutAt(long millis, Reading reading, Prefix recorded, boolean isPastRecorded) {
+    Cut cutAt(long millis, Reading reading, Prefix recorded, boolean isPastRecorded, Prefix recordedEnd) {
         List<Change<K, V>> steps = Objects.requireNonNull(byTime.get(reading));
         int seen = countWhile(steps, change -> change.time.millis(reading) <= millis);
         long offset =
                 Math.max(seen == 0 ? 0 : steps.get(seen - 1).row.offset + 1, isPastRecorded ? recorded.offset() : 0);
         return new Cut(
                 offset,
-                offset >= start && (offset >= unsureEnd || (offset >= recorded.offset() && hasAllFrom(recorded))));
+                offset >= start
+                        && (offset >= unsureEnd
+                                || hasAllBetween(recorded, offset)
+                                || hasAllBetween(recordedEnd, offset)));
     }
 
     Prefix prefixAt(Cut cut) {
@@ -253,7 +285,7 @@ final class PartitionChanges<K, V> {
     }
 
     private boolean isUnsureOf(@Nullable Row<K, V> replaced) {
-        return gapEnd > confirmedEnd && (replaced == null || replaced.offset < confirmedEnd);
+        return gapEnd > confirmedEnd && (replaced == null || replaced.offset < Math.max(confirmedEnd, followedEnd));
     }
 
     private void amend(Change<K, V> change) {
@@ -262,8 +294,13 @@ final class PartitionChanges<K, V> {
         bytes += change.bytes() - before.bytes();
     }
 
-    private boolean hasAllFrom(Prefix recorded) {
-        return recorded.offset() >= Math.max(start, gapEnd) && rowsBefore(recorded.offset()) == recorded.rows();
+    /** A gap beyond the first change that a cut leaves out held only later changes. */
+    private boolean hasAllBetween(Prefix recorded, long cutOffset) {
+        int before = countBefore(cutOffset);
+        long lastGapEnd = before == inOrder.size() ? gapEnd : inOrder.get(before).gapEnd;
+        return cutOffset >= recorded.offset()
+                && recorded.offset() >= Math.max(start, lastGapEnd)
+                && rowsBefore(recorded.offset()) == recorded.rows();
     }
 
     private int rowsBefore(long offset) {

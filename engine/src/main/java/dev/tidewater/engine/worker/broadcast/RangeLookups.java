@@ -38,6 +38,7 @@ public final class RangeLookups {
     private List<BroadcastPast.Lead> leads;
     private long reachedMillis;
     private final ClockError early = new ClockError();
+    private final SteadySkew skew;
     private final long inheritedSentAfterMillis;
 
     public RangeLookups(
@@ -49,7 +50,7 @@ public final class RangeLookups {
             @Nullable InputProgress progress,
             Optional<BroadcastPast> inherited,
             long createdMillis) {
-        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of()));
+        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of(), 0));
         this.stage = stage;
         this.stageNumber = stageNumber;
         this.copies = copies;
@@ -62,6 +63,7 @@ public final class RangeLookups {
         this.leads = past.leads();
         this.reachedMillis = past.reachedMillis();
         this.early.recall(past.earlyMillis(), clock.nowMillis());
+        this.skew = new SteadySkew(past.skewMillis());
         this.inheritedSentAfterMillis = past.sentAfterMillis();
     }
 
@@ -82,7 +84,8 @@ public final class RangeLookups {
                 seenInBackfill.highestMillis(),
                 sentAfterMillis,
                 early.millis(),
-                tables.advanceTo(passedMillis)));
+                tables.advanceTo(passedMillis),
+                skew.millis()));
     }
 
     /** What a dry call of a record sees. Null if it must stop at a table. */
@@ -119,11 +122,26 @@ public final class RangeLookups {
         long stamp = records.timestamps()[index];
         SourceTime source = new SourceTime(
                 stamp, sentAfterMillis(), clock.lowestMillis(), joins.stamperOf(records, index, progress));
+        if (source.isPrompt() || stamp <= tables.sinceMillis()) {
+            return source;
+        }
+        return early.millis() == 0 ? allowingForSkew(source) : allowingForEarlyStamps(source);
+    }
+
+    private SourceTime allowingForSkew(SourceTime source) {
+        long sentMillis = Math.min(source.readMillis(), source.stampMillis() + skew.millis());
+        if (sentMillis <= Math.max(source.stampMillis(), source.sentAfterMillis())
+                || tables.aheadMillis() > 0
+                || joins.orderOf(stageNumber).orElse(null) == JoinOrder.STAMPS) {
+            return source;
+        }
+        return new SourceTime(source.stampMillis(), sentMillis, sentMillis, Stamper.OTHER);
+    }
+
+    private SourceTime allowingForEarlyStamps(SourceTime source) {
+        long stamp = source.stampMillis();
         long arrivedBy = stamp + early.millis() + SourceTime.SENDING_MILLIS;
-        if (early.millis() == 0
-                || source.isPrompt()
-                || stamp <= tables.sinceMillis()
-                || arrivedBy < source.sentAfterMillis()) {
+        if (arrivedBy < source.sentAfterMillis()) {
             return source;
         }
         // A backlog does not show that a timestamp is early, so it counts as early as those before the backlog.
@@ -195,11 +213,13 @@ public final class RangeLookups {
         long millis = Math.min(time.millis(), Math.max(source.readMillis(), clock.nowMillis()));
         reachedMillis = Math.max(reachedMillis, millis);
         boolean showsItsDelay = !stage.isInternal()
-                && source.stamper() == Stamper.SENDER
                 && source.stampMillis() > tables.sinceMillis()
                 && source.isPrompt()
                 && isRecent(source);
-        if (showsItsDelay) {
+        if (showsItsDelay && source.stamper() != Stamper.OTHER) {
+            skew.onPromptEvent(source, tables.delayMillis());
+        }
+        if (showsItsDelay && source.stamper() == Stamper.SENDER) {
             long delayMillis = source.readMillis() - source.stampMillis();
             early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
         }

@@ -3,17 +3,23 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Table;
 import dev.tidewater.engine.time.TimeOfDay;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Since when one range has read its stage's broadcast tables, and the versions of them that it has come to. */
 final class RecordedTables {
+    /** A new owner needs the ends from before an outage until the backlog has reached its stage, so it does not record its own at once. */
+    private static final long ENDS_KEPT_MILLIS = Duration.ofMinutes(5).toMillis();
+
     private final List<TableCopy<?, ?>> copies;
     private final TimeOfDay clock;
     private boolean areChecked;
     private boolean hasBegun;
     private long createdMillis;
     private long sinceMillis;
+    private long endsMillis;
 
     /** In the order of the copies. */
     private List<Table> tables;
@@ -25,6 +31,7 @@ final class RecordedTables {
         List<Table> known = inherited.map(BroadcastPast::tables).orElse(List.of());
         this.copies = copies;
         this.clock = clock;
+        this.endsMillis = clock.nowMillis();
         this.sinceMillis = inherited.map(BroadcastPast::sinceMillis).orElse(0L);
         this.tables = copies.stream()
                 .flatMap(copy -> known.stream().filter(copy::hasTopicOf).limit(1))
@@ -72,7 +79,11 @@ final class RecordedTables {
     }
 
     List<Table> advanceTo(long millis) {
-        tables = copies.stream().map(copy -> copy.advance(of(copy), millis)).toList();
+        boolean renewsEnds = Math.abs(clock.nowMillis() - endsMillis) >= ENDS_KEPT_MILLIS;
+        endsMillis = renewsEnds ? clock.nowMillis() : endsMillis;
+        tables = copies.stream()
+                .map(copy -> copy.advance(of(copy), millis, renewsEnds))
+                .toList();
         return tables;
     }
 
@@ -83,6 +94,15 @@ final class RecordedTables {
             most = Math.max(most, copy.aheadMillis());
         }
         return most;
+    }
+
+    /** The longest {@link LeastDelay} among the tables whose changes this worker has seen arrive. */
+    OptionalLong delayMillis() {
+        long longest = Long.MIN_VALUE;
+        for (TableCopy<?, ?> copy : copies) {
+            longest = Math.max(longest, copy.leastDelayMillis().orElse(Long.MIN_VALUE));
+        }
+        return longest == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(longest);
     }
 
     /** Every change so far had been made by this time. */

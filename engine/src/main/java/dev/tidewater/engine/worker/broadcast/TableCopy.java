@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,7 @@ final class TableCopy<K, V> {
     private final RevivedRows revived = new RevivedRows();
     private final List<BroadcastPast.Table> unchecked = new ArrayList<>();
     private final ClockError ahead = new ClockError();
+    private final LeastDelay delay = new LeastDelay();
     private @Nullable Load load;
 
     /** Why the last load was given up, until a later one has come to its end. */
@@ -141,8 +143,8 @@ final class TableCopy<K, V> {
                 .aheadBy(ahead.millis());
     }
 
-    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
-        return shown().history.advance(recorded, millis).aheadBy(ahead.millis());
+    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis, boolean renewsEnds) {
+        return shown().history.advance(recorded, millis, renewsEnds).aheadBy(ahead.millis());
     }
 
     long latestChangeMillis() {
@@ -151,6 +153,10 @@ final class TableCopy<K, V> {
 
     long aheadMillis() {
         return ahead.millis();
+    }
+
+    OptionalLong leastDelayMillis() {
+        return delay.millis();
     }
 
     private Load shown() {
@@ -264,6 +270,7 @@ final class TableCopy<K, V> {
                 if (isFollowing && LookupTime.isBrief(confirmedMillis, clock.highestMillis())) {
                     long stamp = row.timestampMillis;
                     ahead.observe(stamp - clock.highestMillis(), stamp - confirmedMillis, clock.nowMillis());
+                    delay.observe(stamp, clock.highestMillis());
                 }
             }
             apply(row, isRepeat);

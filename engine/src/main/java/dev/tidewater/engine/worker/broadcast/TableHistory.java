@@ -113,14 +113,14 @@ final class TableHistory<K, V> {
     /** @param isPresent whether the time is now, so that every change counts */
     BroadcastPast.Table recordAt(String topic, TopicId id, long millis, boolean isPresent) {
         List<Prefix> prefixes = partitions.stream()
-                .map(each ->
-                        each.prefixAt(isPresent ? each.latest() : each.cutAt(millis, Reading.EARLIEST, NOTHING, false)))
+                .map(each -> each.prefixAt(
+                        isPresent ? each.latest() : each.cutAt(millis, Reading.EARLIEST, NOTHING, false, NOTHING)))
                 .toList();
-        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index), 0);
+        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index), 0, ends());
     }
 
     /** With the version of a later time, if that is another and is whole. */
-    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis) {
+    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis, boolean renewsEnds) {
         Optional<List<Prefix>> later = prefixesOf(versionAt(millis, Reading.LATEST, recorded))
                 .filter(prefixes -> millis >= recorded.atMillis() && !prefixes.equals(recorded.prefixes()));
         return new BroadcastPast.Table(
@@ -129,16 +129,26 @@ final class TableHistory<K, V> {
                 later.isPresent() ? millis : recorded.atMillis(),
                 later.orElse(recorded.prefixes()),
                 RevivedRows.toRecord(index),
-                0);
+                0,
+                renewsEnds ? ends() : recorded.ends());
+    }
+
+    private List<Prefix> ends() {
+        return partitions.stream().map(each -> each.prefixAt(each.latest())).toList();
     }
 
     List<Cut> versionAt(long millis, Reading reading, BroadcastPast.Table recorded) {
         List<Cut> cuts = new ArrayList<>(partitions.size());
         for (int i = 0; i < partitions.size(); i++) {
-            Prefix prefix = i < recorded.prefixes().size() ? recorded.prefixes().get(i) : NOTHING;
-            cuts.add(partitions.get(i).cutAt(millis, reading, prefix, millis >= recorded.atMillis()));
+            Prefix prefix = prefixOf(i, recorded.prefixes());
+            Prefix end = prefixOf(i, recorded.ends());
+            cuts.add(partitions.get(i).cutAt(millis, reading, prefix, millis >= recorded.atMillis(), end));
         }
         return cuts;
+    }
+
+    private static Prefix prefixOf(int partition, List<Prefix> prefixes) {
+        return partition < prefixes.size() ? prefixes.get(partition) : NOTHING;
     }
 
     /** Empty unless the version is whole. */

@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
@@ -15,6 +16,7 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The progress of a range that reads one of the job's inputs. It has come to a time once it has reached an end of each of its sources that
@@ -32,6 +34,7 @@ public final class ConfirmedEnds implements InputProgress {
     private final ProgressClock clock;
     private final TimeOfDay timeOfDay;
     private final InputOutages outages;
+    private final Optional<EndConfirmation> inherited;
 
     /** When a round first found the last question open. It counts from there, so that a pause of this worker is no outage of Kafka. */
     private long awaitedFromMillis = Long.MAX_VALUE;
@@ -49,6 +52,7 @@ public final class ConfirmedEnds implements InputProgress {
         this.sources =
                 inputs.stream().map(input -> new Source(input, new Staircase())).toList();
         this.clock = clock;
+        this.inherited = start.source().confirmation();
     }
 
     /**
@@ -103,10 +107,31 @@ public final class ConfirmedEnds implements InputProgress {
         long nowMillis = timeOfDay.nowMillis();
         outages.onLeaderEpoch(records.leaderEpoch(), nowMillis);
         return outages.stamperOf(new SourceTime(
-                records.timestamps()[index], clock.timeOfDayAt(reachedMillis(), timeOfDay), nowMillis, Stamper.SENDER));
+                records.timestamps()[index],
+                clock.timeOfDayAt(sentAfterMillis(), timeOfDay),
+                nowMillis,
+                Stamper.SENDER));
     }
 
-    /** The records that it has yet to process were sent after this time. */
+    /** Empty until this owner has reached an end. */
+    Optional<EndConfirmation> confirmation() {
+        long millis = reachedMillis();
+        return millis == WatermarkRule.NONE
+                ? Optional.empty()
+                : Optional.of(new EndConfirmation(millis, clock.timeOfDayAt(millis, timeOfDay)));
+    }
+
+    /** The records that it has yet to process were sent after this time, as this owner or an earlier one has confirmed. */
+    long sentAfterMillis() {
+        long own = reachedMillis();
+        if (own != WatermarkRule.NONE || inherited.isEmpty()) {
+            return own;
+        }
+        long ageMillis = timeOfDay.lowestMillis() - inherited.get().timeOfDayMillis();
+        return ageMillis < 0 ? own : Math.min(inherited.get().progressMillis(), clock.earliestMillis() - ageMillis);
+    }
+
+    /** The same by this owner's word alone. */
     long reachedMillis() {
         long lowest = Long.MAX_VALUE;
         for (Source each : sources) {

@@ -4,12 +4,14 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.ProgressClock;
@@ -110,6 +112,15 @@ public final class Joins {
                 : OptionalLong.of(clock.timeOfDayAt(millis, timeOfDay));
     }
 
+    /** For a checkpoint at the range's present position. Only one that reads an input for a join has any. */
+    public Optional<EndConfirmation> confirmationOf(Range range, @Nullable InputProgress progress) {
+        return progress instanceof ConfirmedEnds ends
+                        && involves(topology.stageOf(range.partition()))
+                        && topology.has(Feature.JOIN_ORDERS)
+                ? ends.confirmation()
+                : Optional.empty();
+    }
+
     public Stamper stamperOf(Records records, int index, @Nullable InputProgress range) {
         return range instanceof ConfirmedEnds ends ? ends.stamperOf(records, index) : Stamper.OTHER;
     }
@@ -179,7 +190,7 @@ public final class Joins {
         wantProgress();
         long sentAfterMillis = switch (range) {
             case null -> WatermarkRule.NONE;
-            case ConfirmedEnds ends -> ends.reachedMillis();
+            case ConfirmedEnds ends -> ends.sentAfterMillis();
             case SenderProgress _, JoinInput _ -> range.deliveredMillis();
         };
         Stamper recorded = topology.has(Feature.JOIN_ORDERS) ? stamper : Stamper.OTHER;

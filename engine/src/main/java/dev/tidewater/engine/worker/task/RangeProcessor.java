@@ -315,7 +315,8 @@ public final class RangeProcessor {
                 future,
                 notes,
                 added,
-                recorder.seal(loop.nanos()));
+                recorder.seal(loop.nanos()),
+                stopped ? Optional.empty() : workshop.stages().joins().confirmationOf(sealed.range(), progress));
         sealed = input.withAppendTimes(section.applyTo(sealed));
         if (groups.length > 0) {
             workshop.facilities().shelf().uploadPace().onChanges(groups.length);
