@@ -90,12 +90,6 @@ public final class CallLookups {
         }
     }
 
-    public void onRaised(long fromMillis, dev.tidewater.engine.time.@Nullable Watermark raised) {
-        if (range != null && raised != null) {
-            range.onRaised(source, time, fromMillis, raised);
-        }
-    }
-
     public void onTurnEnded() {
         if (range != null && shown != null) {
             range.onSeen(hash, shown);

@@ -13,7 +13,6 @@ import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
-import dev.tidewater.engine.time.Watermark;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -158,12 +157,6 @@ public final class RangeLookups {
 
     /** A watermark does not say when it would have come had the job kept up, so a timer in event time counts as due now. */
     SourceTime sourceOf(Timer timer) {
-        if (closing != null
-                && timer.domain() != Timer.Domain.PROCESSING_TIME
-                && timer.atMillis() > closing.fromMillis
-                && closing.raised.hasReached(timer.atMillis())) {
-            return closing.source;
-        }
         return sourceAt(
                 timer.domain() == Timer.Domain.PROCESSING_TIME
                         ? Math.max(timer.atMillis(), reachedMillis)
@@ -230,15 +223,6 @@ public final class RangeLookups {
             long delayMillis = source.readMillis() - source.stampMillis();
             early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
         }
-    }
-
-    private record Closing(SourceTime source, long fromMillis, Watermark raised) {}
-
-    private @Nullable Closing closing;
-
-    /** Says that an event of the range itself has raised its watermark. */
-    void onRaised(SourceTime source, LookupTime time, long fromMillis, Watermark raised) {
-        closing = stage.isInternal() || time.isLatest() ? null : new Closing(source, fromMillis, raised);
     }
 
     private boolean isRecent(SourceTime source) {

@@ -342,11 +342,6 @@ public final class InputQueue implements RangeInput {
         return readWatermark.millis();
     }
 
-    public @Nullable Watermark raisedByHead() {
-        Share head = shares.getFirst();
-        return head.raisedBy(head.taken);
-    }
-
     public long lag() {
         return distance(position(), endOffset);
     }

@@ -582,9 +582,6 @@ public final class RangeProcessor {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
                 window.headCall().lookups().onEventAccepted();
-                if (timers != null && sealed.added().isEmpty()) {
-                    window.headCall().lookups().onRaised(home.watermark(), home.raisedByHead());
-                }
                 yield accept(key, null);
             }
             case Outcome.Waits _ -> false;
