@@ -239,6 +239,22 @@ class BroadcastBacklogTest extends StagedPrices {
     }
 
     @Test
+    void anOldGapIsNoQuestionForAnEventThatFollowsTheCommitOfALaterOne() {
+        price("key", "2");
+        pass(10);
+        only(ROWS).compactByKey();
+        during(Outage.RESTART, () -> {
+            price("new", "10");
+            List.of("key", "needed").forEach(this::use);
+            write(INPUT, "new", "0", 3_500);
+        });
+        price("needed", "9");
+        pass(40);
+
+        assertHealthyWith(2L, 9L, 0L);
+    }
+
+    @Test
     void aRangeThatIsIdleThroughMoreChangesThanAreKeptGoesOn() {
         changeMebibytes(80);
         during(Outage.FAILOVER, () -> {
@@ -247,6 +263,32 @@ class BroadcastBacklogTest extends StagedPrices {
         });
 
         assertHealthyWith(1L);
+    }
+
+    @Test
+    void aRowThatWasOnlySentAgainIsNotLostWithTheChangesThatAreDropped() {
+        List.of("needed", "key").forEach(this::use);
+        price("key", "1");
+        changeMebibytes(40);
+        price("needed", "9");
+        pass(20);
+
+        assertHealthyWith(9L, 1L);
+    }
+
+    @Test
+    void changesThatTwoWritersKeptThroughAnOutageOfKafkaAreNoQuestion() {
+        List<Runnable> mends =
+                List.of(cluster.kafka().takeOffline(INPUT), cluster.kafka().takeOffline(ROWS));
+        pass(30);
+        write(ROWS, "other", "1", 1_000);
+        write(ROWS, "key", "2", 26_000);
+        write(INPUT, "key", "0", 29_000);
+        write(INPUT, "key", "0", 25_000);
+        mends.forEach(Runnable::run);
+        pass(20);
+
+        assertHealthyWith(1L, 2L);
     }
 
     @Test

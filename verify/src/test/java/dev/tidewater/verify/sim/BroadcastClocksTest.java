@@ -38,6 +38,21 @@ class BroadcastClocksTest extends StagedPrices {
     }
 
     @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "FAILOVER"})
+    void anElectionInTheOutageDoesNotExcuseASlowSender(Outage outage) {
+        pass(60);
+        write(INPUT, "key", "0", 3_000);
+        use("key");
+        during(outage, () -> {
+            only(INPUT).electUncleanedReplica();
+            price("key", "2");
+            write(INPUT, "key", "0", 3_000);
+        });
+
+        assertHealthyWith(1L, 1L, 2L);
+    }
+
+    @ParameterizedTest
     @EnumSource
     void aTableWhoseClockWasFastInCalmCountsAsFastInTheBacklog(Outage outage) {
         write(ROWS, "key", "2", -3_000);

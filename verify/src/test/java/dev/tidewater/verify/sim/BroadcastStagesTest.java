@@ -139,7 +139,7 @@ class BroadcastStagesTest {
         job.start();
         job.price("key", null);
         List.of("1", "2").forEach(price -> job.price("other", price));
-        job.pass(320);
+        job.pass(20);
         job.only(StagedJoin.ROWS).clean(job.world.timeline().wallMillis());
         job.during(outage, () -> {
             job.use("key");
@@ -147,6 +147,23 @@ class BroadcastStagesTest {
         });
 
         job.assertHealthyWith(0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"JOIN, PAUSE", "JOIN, FAILOVER", "JOIN, RESTORE", "KEY_BY, FAILOVER"})
+    void aSlowSenderAmongSoundOnesMissesNoChangeBehindAnotherStage(Shape shape, StagedPrices.Outage outage) {
+        Staged job = new Staged(shape);
+        job.start();
+        job.pass(60);
+        job.write(StagedCounts.INPUT, "key", "0", 1_500);
+        job.use("key");
+        job.during(outage, () -> {
+            job.price("key", "2");
+            job.write(StagedCounts.INPUT, "key", "0", 1_500);
+            job.price("key", "3");
+        });
+
+        job.assertHealthyWith(1L, 1L, 2L);
     }
 
     @Test

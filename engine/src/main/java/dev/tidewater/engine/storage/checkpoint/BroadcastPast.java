@@ -37,7 +37,7 @@ public record BroadcastPast(
     /**
      * @param prefixes the table as it was at that time, by partition
      * @param aheadMillis by how much the timestamps of its changes have lately been ahead, or 0
-     * @param ends the latest table that the range's worker had some minutes ago. Unlike the prefixes, it advances in an idle range behind a {@code keyBy}
+     * @param ends the latest table that the range's workers had at a few times, oldest first. Unlike the prefixes, they advance in an idle range behind a {@code keyBy}
      */
     public record Table(
             @Field(1) String topic,
@@ -46,7 +46,7 @@ public record BroadcastPast(
             @Field(4) List<Prefix> prefixes,
             @Field(5) Latest latest,
             @Field(value = 6, optional = true) long aheadMillis,
-            @Field(440) List<Prefix> ends) {
+            @Field(440) List<End> ends) {
         public Table aheadBy(long millis) {
             return new Table(topic, topicId, atMillis, prefixes, latest, millis, ends);
         }
@@ -61,6 +61,9 @@ public record BroadcastPast(
             @Field(1) int rows,
             @Field(2) List<Place> lingering,
             @Field(3) int lingeringCount) {}
+
+    /** @param prefixes by partition */
+    public record End(@Field(1) List<Prefix> prefixes) {}
 
     public record Place(@Field(1) int partition, @Field(2) long offset) {}
 

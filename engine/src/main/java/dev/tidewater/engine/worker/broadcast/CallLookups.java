@@ -94,6 +94,9 @@ public final class CallLookups {
         if (range != null && shown != null) {
             range.onSeen(hash, shown);
         }
+        if (range != null && (shown != null || hasPassedItsTimeOn)) {
+            range.onTimeUsed(source);
+        }
     }
 
     private void begin(RangeLookups ofRange, int keyHash, SourceTime ofCall) {

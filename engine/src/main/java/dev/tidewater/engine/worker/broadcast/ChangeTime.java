@@ -26,8 +26,9 @@ record ChangeTime(long earliestMillis, long stampedMillis, long latestMillis) {
             return new ChangeTime(earliest, stamped, LookupTime.isBrief(earliest, readMillis) ? earliest : readMillis);
         }
         // The events' clock may be as slow as this one, so a late arrival never shows that an event came first.
-        boolean isInDoubt = stampMillis < sentAfterMillis - SourceTime.LONGEST_DELIVERY.toMillis()
-                || !LookupTime.isBrief(stampMillis, stampedMillis);
+        // Nor does another writer's later change before it, since each delivers what it has kept through an outage.
+        boolean isInDoubt =
+                stampMillis < Math.max(sentAfterMillis, stampedMillis) - SourceTime.LONGEST_DELIVERY.toMillis();
         return new ChangeTime(stamped, stamped, isInDoubt ? readMillis : stamped);
     }
 

@@ -80,6 +80,9 @@ final class PartitionChanges<K, V> {
     /** No change from here on is unsure of what it replaced. */
     private long unsureEnd;
 
+    /** The lowest offset at which a recorded count has shown that compaction took no row. A gap beyond it makes it void. */
+    private long wholeFrom = Long.MAX_VALUE;
+
     /** It had every row at this offset, and what lies beyond reached Kafka after this time. */
     private long confirmedEnd;
 
@@ -120,6 +123,9 @@ final class PartitionChanges<K, V> {
                         .map(Change::row))
                 .orElse(null);
         boolean isUnsure = isUnsureOf(replaced);
+        if (replaced != null && !isUnsure) {
+            row.onFollowing(replaced);
+        }
         lastTime = lastTime.next(row.timestampMillis, confirmedMillis, readMillis);
         passedGapEnd = Math.min(row.offset, gapEnd) > end ? Math.min(row.offset, gapEnd) : passedGapEnd;
         Change<K, V> change =
@@ -199,6 +205,16 @@ final class PartitionChanges<K, V> {
         }
     }
 
+    /** Takes a count of rows that some worker has made. If it finds as many, and no gap beyond, it has every version from there on. */
+    void onRecorded(Prefix recorded) {
+        if (!hasAllFrom(recorded.offset())
+                && recorded.offset() >= gapEnd
+                && recorded.offset() <= end
+                && hasAllBetween(recorded, recorded.offset())) {
+            wholeFrom = recorded.offset();
+        }
+    }
+
     Cut latest() {
         return new Cut(end, true);
     }
@@ -206,19 +222,15 @@ final class PartitionChanges<K, V> {
     /**
      * @param recorded what the range knows of the partition from its earlier calls and owners
      * @param isPastRecorded whether that is of an earlier time
-     * @param recordedEnd what the range knows of the partition's end
      */
-    Cut cutAt(long millis, Reading reading, Prefix recorded, boolean isPastRecorded, Prefix recordedEnd) {
+    Cut cutAt(long millis, Reading reading, Prefix recorded, boolean isPastRecorded) {
         List<Change<K, V>> steps = Objects.requireNonNull(byTime.get(reading));
         int seen = countWhile(steps, change -> change.time.millis(reading) <= millis);
         long offset =
                 Math.max(seen == 0 ? 0 : steps.get(seen - 1).row.offset + 1, isPastRecorded ? recorded.offset() : 0);
         return new Cut(
                 offset,
-                offset >= start
-                        && (offset >= unsureEnd
-                                || hasAllBetween(recorded, offset)
-                                || hasAllBetween(recordedEnd, offset)));
+                offset >= start && (offset >= unsureEnd || hasAllFrom(offset) || hasAllBetween(recorded, offset)));
     }
 
     Prefix prefixAt(Cut cut) {
@@ -253,7 +265,7 @@ final class PartitionChanges<K, V> {
         Optional<Change<K, V>> next = ofKey(key, byKey.ceilingEntry(new Place(key, cut.offset)));
         Optional<Row<K, V>> row = next.isPresent() ? Optional.ofNullable(next.get().replaced) : present;
         boolean mayBeDropped =
-                cut.offset < start && row.map(it -> it.timestampMillis).orElse(droppedTombstoneMillis) > millis;
+                cut.offset < start && row.map(it -> it.sameSinceMillis).orElse(droppedTombstoneMillis) > millis;
         if (mayBeDropped || (!cut.isWhole && next.isPresent() && next.get().sureUntilMillis < millis)) {
             onLost.run();
         }
@@ -278,7 +290,7 @@ final class PartitionChanges<K, V> {
             latestMillisAtStart = OptionalLong.of(
                     Stream.concat(present, inOrder.stream().flatMap(change -> Stream.ofNullable(change.replaced)))
                             .filter(row -> row.offset < start)
-                            .mapToLong(row -> row.timestampMillis)
+                            .mapToLong(row -> row.sameSinceMillis)
                             .reduce(droppedTombstoneMillis, Math::max));
         }
         return latestMillisAtStart.getAsLong();
@@ -292,6 +304,10 @@ final class PartitionChanges<K, V> {
         Change<K, V> before = inOrder.set(countBefore(change.row.offset), change);
         byKey.put(change.place(), change);
         bytes += change.bytes() - before.bytes();
+    }
+
+    private boolean hasAllFrom(long offset) {
+        return offset >= wholeFrom && wholeFrom >= gapEnd;
     }
 
     /** A gap beyond the first change that a cut leaves out held only later changes. */

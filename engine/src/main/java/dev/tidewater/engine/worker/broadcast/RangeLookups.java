@@ -119,10 +119,15 @@ public final class RangeLookups {
                     ? sourceAt(records.timestamps()[index])
                     : fromEnvelope(Envelope.sourceOf(records, index));
         }
-        long stamp = records.timestamps()[index];
-        SourceTime source = new SourceTime(
-                stamp, sentAfterMillis(), clock.lowestMillis(), joins.stamperOf(records, index, progress));
-        if (source.isPrompt() || stamp <= tables.sinceMillis()) {
+        return allowingForClocks(new SourceTime(
+                records.timestamps()[index],
+                sentAfterMillis(),
+                clock.lowestMillis(),
+                joins.stamperOf(records, index, progress)));
+    }
+
+    private SourceTime allowingForClocks(SourceTime source) {
+        if (source.isPrompt() || source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis()) {
             return source;
         }
         return early.millis() == 0 ? allowingForSkew(source) : allowingForEarlyStamps(source);
@@ -131,6 +136,7 @@ public final class RangeLookups {
     private SourceTime allowingForSkew(SourceTime source) {
         long sentMillis = Math.min(source.readMillis(), source.stampMillis() + skew.millis());
         if (sentMillis <= Math.max(source.stampMillis(), source.sentAfterMillis())
+                || source.isStampedEarly()
                 || tables.aheadMillis() > 0
                 || joins.orderOf(stageNumber).orElse(null) == JoinOrder.STAMPS) {
             return source;
@@ -148,11 +154,13 @@ public final class RangeLookups {
         // The doubt is kept brief, so that the later table counts and nobody is asked.
         long readMillis = Math.min(source.readMillis(), arrivedBy);
         long sentAfter = Math.max(stamp + SourceTime.SENDING_MILLIS + 1, readMillis - LookupTime.BRIEF_MILLIS);
-        return new SourceTime(stamp, Math.max(source.sentAfterMillis(), sentAfter), readMillis, source.stamper());
+        // An outage of Kafka explains a late arrival, but it has mended no clock.
+        Stamper stamper = source.stamper() == Stamper.HELD_UP ? Stamper.SENDER : source.stamper();
+        return new SourceTime(stamp, Math.max(source.sentAfterMillis(), sentAfter), readMillis, stamper);
     }
 
     SourceTime fromEnvelope(SourceTime source) {
-        return joins.involves(stageNumber) ? joins.inTimesOfDay(source) : source;
+        return allowingForClocks(joins.involves(stageNumber) ? joins.inTimesOfDay(source) : source);
     }
 
     /** A watermark does not say when it would have come had the job kept up, so a timer in event time counts as due now. */
@@ -212,14 +220,31 @@ public final class RangeLookups {
     void onEvent(SourceTime source, LookupTime time) {
         long millis = Math.min(time.millis(), Math.max(source.readMillis(), clock.nowMillis()));
         reachedMillis = Math.max(reachedMillis, millis);
-        boolean showsItsDelay = !stage.isInternal()
-                && source.stampMillis() > tables.sinceMillis()
-                && source.isPrompt()
-                && isRecent(source);
-        if (showsItsDelay && source.stamper() != Stamper.OTHER) {
-            skew.onPromptEvent(source, tables.delayMillis());
+        if (!stage.isInternal() && isRecent(source)) {
+            learnFrom(source);
         }
-        if (showsItsDelay && source.stamper() == Stamper.SENDER) {
+    }
+
+    /**
+     * Says that a call has taken effect which looked at a table or passed its time on. Only that tells a join's events, which it may have
+     * held, from the changes of its own table.
+     */
+    void onTimeUsed(SourceTime source) {
+        long readMillis = source.readMillis();
+        if (stage.isInternal()
+                && readMillis <= clock.highestMillis()
+                && LookupTime.isBrief(readMillis, clock.lowestMillis())) {
+            learnFrom(source);
+        }
+    }
+
+    private void learnFrom(SourceTime source) {
+        if (source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis() || !source.isPrompt()) {
+            return;
+        }
+        skew.onPromptEvent(source, tables.delayMillis());
+        // A join needs the times as they were. On any other way, the sending stage has allowed for early timestamps.
+        if (source.stamper() == Stamper.SENDER && (!stage.isInternal() || joins.involves(stageNumber))) {
             long delayMillis = source.readMillis() - source.stampMillis();
             early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
         }

@@ -10,8 +10,8 @@ import java.util.OptionalLong;
 
 /** Since when one range has read its stage's broadcast tables, and the versions of them that it has come to. */
 final class RecordedTables {
-    /** A new owner needs the ends from before an outage until the backlog has reached its stage, so it does not record its own at once. */
-    private static final long ENDS_KEPT_MILLIS = Duration.ofMinutes(5).toMillis();
+    /** A backlog needs an end that is later than compaction has come, and earlier than its events. So an owner keeps the one that it inherits, and then one this often. */
+    private static final long END_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
 
     private final List<TableCopy<?, ?>> copies;
     private final TimeOfDay clock;
@@ -19,7 +19,7 @@ final class RecordedTables {
     private boolean hasBegun;
     private long createdMillis;
     private long sinceMillis;
-    private long endsMillis;
+    private long endKeptMillis;
 
     /** In the order of the copies. */
     private List<Table> tables;
@@ -31,7 +31,6 @@ final class RecordedTables {
         List<Table> known = inherited.map(BroadcastPast::tables).orElse(List.of());
         this.copies = copies;
         this.clock = clock;
-        this.endsMillis = clock.nowMillis();
         this.sinceMillis = inherited.map(BroadcastPast::sinceMillis).orElse(0L);
         this.tables = copies.stream()
                 .flatMap(copy -> known.stream().filter(copy::hasTopicOf).limit(1))
@@ -79,10 +78,10 @@ final class RecordedTables {
     }
 
     List<Table> advanceTo(long millis) {
-        boolean renewsEnds = Math.abs(clock.nowMillis() - endsMillis) >= ENDS_KEPT_MILLIS;
-        endsMillis = renewsEnds ? clock.nowMillis() : endsMillis;
+        boolean keepsLastEnd = Math.abs(clock.nowMillis() - endKeptMillis) >= END_INTERVAL_MILLIS;
+        endKeptMillis = keepsLastEnd ? clock.nowMillis() : endKeptMillis;
         tables = copies.stream()
-                .map(copy -> copy.advance(of(copy), millis, renewsEnds))
+                .map(copy -> copy.advance(of(copy), millis, keepsLastEnd))
                 .toList();
         return tables;
     }

@@ -64,6 +64,10 @@ final class Row<K, V> {
     final int partition;
     final long offset;
     final long timestampMillis;
+
+    /** Its timestamp, or that of the first of the records which it only repeats. */
+    long sameSinceMillis;
+
     private final BroadcastTable<K, V> table;
     private final byte[] keyBytes;
     private final byte @Nullable [] valueBytes;
@@ -81,6 +85,7 @@ final class Row<K, V> {
         this.partition = partition;
         this.offset = records.offsets()[index];
         this.timestampMillis = records.timestamps()[index];
+        this.sameSinceMillis = timestampMillis;
         this.keyBytes = copy(records, records.keyStarts()[index], records.keyLengths()[index]);
         this.valueBytes = length < 0 ? null : copy(records, records.valueStarts()[index], length);
         this.isOversized = records.isOversized(index);
@@ -92,6 +97,7 @@ final class Row<K, V> {
         this.partition = original.partition;
         this.offset = original.offset;
         this.timestampMillis = original.timestampMillis;
+        this.sameSinceMillis = timestampMillis;
         this.keyBytes = keyBytes;
         this.valueBytes = valueBytes;
         this.isOversized = false;
@@ -135,6 +141,13 @@ final class Row<K, V> {
     /** Whether a call could not tell the two apart. */
     boolean readsAs(Row<K, V> other) {
         return identity.equals(other.identity) && Arrays.equals(valueBytes, other.valueBytes);
+    }
+
+    /** Tells it of its key's record just before it. */
+    void onFollowing(Row<K, V> replaced) {
+        if (readsAs(replaced)) {
+            sameSinceMillis = Math.min(timestampMillis, replaced.sameSinceMillis);
+        }
     }
 
     int partitionBy(Partitioner partitioner, int partitions) {

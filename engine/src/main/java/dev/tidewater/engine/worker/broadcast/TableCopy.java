@@ -143,8 +143,8 @@ final class TableCopy<K, V> {
                 .aheadBy(ahead.millis());
     }
 
-    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis, boolean renewsEnds) {
-        return shown().history.advance(recorded, millis, renewsEnds).aheadBy(ahead.millis());
+    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis, boolean keepsLastEnd) {
+        return shown().history.advance(recorded, millis, keepsLastEnd).aheadBy(ahead.millis());
     }
 
     long latestChangeMillis() {

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast.End;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Prefix;
 import dev.tidewater.engine.worker.broadcast.ChangeTime.Reading;
 import dev.tidewater.engine.worker.broadcast.PartitionChanges.Cut;
@@ -12,11 +13,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The recent <em>versions</em> of a {@link RowIndex}. A version is a prefix of each of the topic's partitions. */
 final class TableHistory<K, V> {
     static final long MAX_BYTES = 32 << 20;
 
+    private static final int MOST_EARLIER_ENDS = 3;
     private static final Prefix NOTHING = new Prefix(0, 0);
 
     private final RowIndex<K, V> index;
@@ -113,14 +116,18 @@ final class TableHistory<K, V> {
     /** @param isPresent whether the time is now, so that every change counts */
     BroadcastPast.Table recordAt(String topic, TopicId id, long millis, boolean isPresent) {
         List<Prefix> prefixes = partitions.stream()
-                .map(each -> each.prefixAt(
-                        isPresent ? each.latest() : each.cutAt(millis, Reading.EARLIEST, NOTHING, false, NOTHING)))
+                .map(each ->
+                        each.prefixAt(isPresent ? each.latest() : each.cutAt(millis, Reading.EARLIEST, NOTHING, false)))
                 .toList();
-        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index), 0, ends());
+        return new BroadcastPast.Table(topic, id, millis, prefixes, RevivedRows.toRecord(index), 0, List.of(end()));
     }
 
-    /** With the version of a later time, if that is another and is whole. */
-    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis, boolean renewsEnds) {
+    /**
+     * With the version of a later time, if that is another and is whole.
+     *
+     * @param keepsLastEnd whether the present end follows the last one that is recorded, instead of replacing it
+     */
+    BroadcastPast.Table advance(BroadcastPast.Table recorded, long millis, boolean keepsLastEnd) {
         Optional<List<Prefix>> later = prefixesOf(versionAt(millis, Reading.LATEST, recorded))
                 .filter(prefixes -> millis >= recorded.atMillis() && !prefixes.equals(recorded.prefixes()));
         return new BroadcastPast.Table(
@@ -130,19 +137,30 @@ final class TableHistory<K, V> {
                 later.orElse(recorded.prefixes()),
                 RevivedRows.toRecord(index),
                 0,
-                renewsEnds ? ends() : recorded.ends());
+                endsAfter(recorded.ends(), keepsLastEnd));
     }
 
-    private List<Prefix> ends() {
-        return partitions.stream().map(each -> each.prefixAt(each.latest())).toList();
+    private List<End> endsAfter(List<End> recorded, boolean keepsLast) {
+        int kept = Math.max(0, recorded.size() - (keepsLast ? 0 : 1));
+        List<End> earlier = recorded.stream().limit(kept).distinct().toList();
+        return Stream.concat(earlier.stream().skip(Math.max(0, earlier.size() - MOST_EARLIER_ENDS)), Stream.of(end()))
+                .toList();
+    }
+
+    private End end() {
+        return new End(
+                partitions.stream().map(each -> each.prefixAt(each.latest())).toList());
     }
 
     List<Cut> versionAt(long millis, Reading reading, BroadcastPast.Table recorded) {
         List<Cut> cuts = new ArrayList<>(partitions.size());
         for (int i = 0; i < partitions.size(); i++) {
             Prefix prefix = prefixOf(i, recorded.prefixes());
-            Prefix end = prefixOf(i, recorded.ends());
-            cuts.add(partitions.get(i).cutAt(millis, reading, prefix, millis >= recorded.atMillis(), end));
+            partitions.get(i).onRecorded(prefix);
+            for (End end : recorded.ends()) {
+                partitions.get(i).onRecorded(prefixOf(i, end.prefixes()));
+            }
+            cuts.add(partitions.get(i).cutAt(millis, reading, prefix, millis >= recorded.atMillis()));
         }
         return cuts;
     }
@@ -169,12 +187,22 @@ final class TableHistory<K, V> {
             if (partition.hasChangedSince(version.get(i))) {
                 row = partition.find(key, row, version.get(i), millis, onLost);
             }
+            if (winner.isPresent()
+                    && row.isPresent()
+                    && (standsIn(winner.get(), version, millis) || standsIn(row.get(), version, millis))) {
+                onLost.run();
+            }
             if (winner.isEmpty()
                     || (row.isPresent() && KeyRecords.BETWEEN_PARTITIONS.compare(row.get(), winner.get()) > 0)) {
                 winner = row;
             }
         }
         return winner;
+    }
+
+    /** Whether a row only repeats a dropped one, whose timestamp would have decided between partitions. */
+    private boolean standsIn(Row<K, V> row, List<Cut> version, long millis) {
+        return row.offset >= version.get(row.partition).offset() && row.timestampMillis > millis;
     }
 
     /** In key order, and without those whose keys cannot be read. */

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
@@ -12,6 +14,7 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,35 @@ class CheckpointTest {
 
     private final Checkpoint low = Checkpoint.inherit(new Epoch(2), LOW, List.of(PARENT));
     private final Checkpoint high = Checkpoint.inherit(new Epoch(3), HIGH, List.of(PARENT));
+
+    @Test
+    void joinedRangesKeepTheEarliestConfirmationIfEachHasOne() {
+        Checkpoint one = low.confirmedAt(Optional.of(new EndConfirmation(5, 20)));
+        Checkpoint other = high.confirmedAt(Optional.of(new EndConfirmation(7, 10)));
+
+        assertThat(Checkpoint.inherit(new Epoch(4), WHOLE, List.of(one, other))
+                        .source()
+                        .confirmation())
+                .contains(new EndConfirmation(5, 10));
+        assertThat(Checkpoint.inherit(new Epoch(4), WHOLE, List.of(one, high))
+                        .source()
+                        .confirmation())
+                .isEmpty();
+    }
+
+    @Test
+    void aConfirmationHoldsNeitherForOtherOffsetsNorForANewSource() {
+        Checkpoint confirmed =
+                Checkpoint.empty(new Epoch(1), Range.whole(0), 9).confirmedAt(Optional.of(new EndConfirmation(5, 20)));
+        Growth growth = Growth.proposed(2, new Epoch(2)).startingAt(List.of(new Growth.Start(0, 0, 0)));
+
+        assertThat(confirmed.withOffsets(_ -> 0).source().confirmation()).isEmpty();
+        assertThat(confirmed
+                        .grownBy(new PartitionHistory(1, List.of(growth)), 0)
+                        .source()
+                        .confirmation())
+                .isEmpty();
+    }
 
     @Test
     void aSplitNarrowsTheSameFilesAndSpans() {
