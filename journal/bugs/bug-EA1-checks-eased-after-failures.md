@@ -7,6 +7,8 @@
 | The judge of exits | A SIGKILL that the check had not sent, and any worker's exit with 0 | Both break PR42, the second if a later status still has that process as active or spare. `check.sh doctor` plants both. |
 | `LEDGER` 92013 and 92059 | The job never followed a growth, since the oracle lacked the records that were sent after it | Odd seeds follow by themselves, and even ones after `follow-input`. Every such record must count once. `GROWN_LEDGER` ends each seed that way. |
 | `GROWING_JOINS` 65 | Nothing. The simulated operator had trimmed by the sum of a range's offsets, and so deleted unread records | It stays as it is, and the seed passes. |
+| `BroadcastBusyTableTest` | Every problem but a question | It allows only the notice of a slow worker, and with it that the job is one worker short. |
+| `BroadcastStagesTest` | A window's failover, which it never reached, and KN4a's wrong rows for a key that has seen a later table | Each outage is a case of its own, and exactly those rows are an expected failure. |
 | `JoinBacklogTest`, `JoinWaitsTest` | A first event before the first row, and sixty timings of a join that has been given no order | Both are tested again. |
 | `FeatureLevelsTest` | The rise from level 1 | It is tested, pinned and unpinned. |
 
@@ -19,8 +21,6 @@ The ledger's oracle knows one partition for each key. So after the growth it che
 
 ## Still narrower than they should be
 A second reader of the changed tests asked for these.
-- `BroadcastBusyTableTest` should allow only the notice of a slow worker, and not every problem but a question.
-- `BroadcastStagesTest.aWindowInABacklogSeesNoOlderRowsThanInCalm` never reaches its failover, since an expected failure ends its loop. The test of a key that has seen a later table accepts KN4a's wrong rows.
 - `GrownOutputTest` should bound its polls, and `ProgressChecker` should not count landed bytes that fall.
 - The promise check's `trims` tells `usage` which order to go by, and so no longer covers the default there.
 - `KnownIssuesTest` overlooks ids with a suffix when it looks for expected failures.

@@ -12,4 +12,4 @@ A backlog does not show which sender stamped a record, so all get the allowance 
   That takes timers in every such stage, and rounds of marks: 307,200 records each at 320 workers and 960 partitions.
 - The sources could each wait at a change until all have reached it. One failed partition would then stop the others, and a busy table would cost a round trip for each change, so the job might never catch up.
 
-**Test.** `BroadcastStagesTest.oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes` is expected to fail.
+**Test.** `BroadcastStagesTest.oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes` is expected to fail. So is the last check of `aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked`.

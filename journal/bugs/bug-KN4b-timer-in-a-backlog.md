@@ -9,5 +9,10 @@ Overdue timers in processing time fire before the backlog's events ([BV2](bug-BV
 
 **What a fix needs.** Marks that carry the times of sending, with a step for each change of a table. A backlog's commit sends only one mark today. That has not been built.
 
+**An attempt that failed.** cd508576d gave a first stage's timer the time of the event that had raised the watermark past it, if that event was the range's own.
+With sound clocks, a window in the first stage then gave the results of calm, after a pause and after a failover. A window behind a `keyBy` did not change.
+But timers then shared [BV6a](bug-BV6a-a-wrong-clock-that-nobody-saw.md): a window that a slow sender closed missed an acknowledged change, which it sees in d85756c7. So the attempt was undone.
+`BroadcastStagesTest.aWindowMissesNoChangeIfItIsClosedByASenderWhoseClockFellBehindInTheOutage` showed that.
+
 **Test.** `BroadcastStagesTest.aWindowSeesTheRowsOfTheEventThatClosedItThoughThatNeverReachedItsStage` is expected to fail.
 So are the last checks of `aWindowInABacklogSeesNoOlderRowsThanInCalm` and `BroadcastBacklogTest.anOverdueTimerDoesNotStopTheOlderEventsOfItsKey`.
