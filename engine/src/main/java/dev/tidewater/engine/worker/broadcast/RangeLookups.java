@@ -38,6 +38,7 @@ public final class RangeLookups {
     private List<BroadcastPast.Lead> leads;
     private long reachedMillis;
     private final ClockError early = new ClockError();
+    private final SteadySkew skew;
     private final long inheritedSentAfterMillis;
 
     public RangeLookups(
@@ -49,7 +50,7 @@ public final class RangeLookups {
             @Nullable InputProgress progress,
             Optional<BroadcastPast> inherited,
             long createdMillis) {
-        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of()));
+        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of(), 0));
         this.stage = stage;
         this.stageNumber = stageNumber;
         this.copies = copies;
@@ -62,6 +63,7 @@ public final class RangeLookups {
         this.leads = past.leads();
         this.reachedMillis = past.reachedMillis();
         this.early.recall(past.earlyMillis(), clock.nowMillis());
+        this.skew = new SteadySkew(past.skewMillis());
         this.inheritedSentAfterMillis = past.sentAfterMillis();
     }
 
@@ -82,7 +84,8 @@ public final class RangeLookups {
                 seenInBackfill.highestMillis(),
                 sentAfterMillis,
                 early.millis(),
-                tables.advanceTo(passedMillis)));
+                tables.advanceTo(passedMillis),
+                skew.millis()));
     }
 
     /** What a dry call of a record sees. Null if it must stop at a table. */
@@ -116,25 +119,48 @@ public final class RangeLookups {
                     ? sourceAt(records.timestamps()[index])
                     : fromEnvelope(Envelope.sourceOf(records, index));
         }
-        long stamp = records.timestamps()[index];
-        SourceTime source = new SourceTime(
-                stamp, sentAfterMillis(), clock.lowestMillis(), joins.stamperOf(records, index, progress));
+        return allowingForClocks(new SourceTime(
+                records.timestamps()[index],
+                sentAfterMillis(),
+                clock.lowestMillis(),
+                joins.stamperOf(records, index, progress)));
+    }
+
+    private SourceTime allowingForClocks(SourceTime source) {
+        if (source.isPrompt() || source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis()) {
+            return source;
+        }
+        return early.millis() == 0 ? allowingForSkew(source) : allowingForEarlyStamps(source);
+    }
+
+    private SourceTime allowingForSkew(SourceTime source) {
+        long sentMillis = Math.min(source.readMillis(), source.stampMillis() + skew.millis());
+        if (sentMillis <= Math.max(source.stampMillis(), source.sentAfterMillis())
+                || source.isStampedEarly()
+                || tables.aheadMillis() > 0
+                || joins.orderOf(stageNumber).orElse(null) == JoinOrder.STAMPS) {
+            return source;
+        }
+        return new SourceTime(source.stampMillis(), sentMillis, sentMillis, Stamper.OTHER);
+    }
+
+    private SourceTime allowingForEarlyStamps(SourceTime source) {
+        long stamp = source.stampMillis();
         long arrivedBy = stamp + early.millis() + SourceTime.SENDING_MILLIS;
-        if (early.millis() == 0
-                || source.isPrompt()
-                || stamp <= tables.sinceMillis()
-                || arrivedBy < source.sentAfterMillis()) {
+        if (arrivedBy < source.sentAfterMillis()) {
             return source;
         }
         // A backlog does not show that a timestamp is early, so it counts as early as those before the backlog.
         // The doubt is kept brief, so that the later table counts and nobody is asked.
         long readMillis = Math.min(source.readMillis(), arrivedBy);
         long sentAfter = Math.max(stamp + SourceTime.SENDING_MILLIS + 1, readMillis - LookupTime.BRIEF_MILLIS);
-        return new SourceTime(stamp, Math.max(source.sentAfterMillis(), sentAfter), readMillis, source.stamper());
+        // An outage of Kafka explains a late arrival, but it has mended no clock.
+        Stamper stamper = source.stamper() == Stamper.HELD_UP ? Stamper.SENDER : source.stamper();
+        return new SourceTime(stamp, Math.max(source.sentAfterMillis(), sentAfter), readMillis, stamper);
     }
 
     SourceTime fromEnvelope(SourceTime source) {
-        return joins.involves(stageNumber) ? joins.inTimesOfDay(source) : source;
+        return allowingForClocks(joins.involves(stageNumber) ? joins.inTimesOfDay(source) : source);
     }
 
     /** A watermark does not say when it would have come had the job kept up, so a timer in event time counts as due now. */
@@ -194,12 +220,31 @@ public final class RangeLookups {
     void onEvent(SourceTime source, LookupTime time) {
         long millis = Math.min(time.millis(), Math.max(source.readMillis(), clock.nowMillis()));
         reachedMillis = Math.max(reachedMillis, millis);
-        boolean showsItsDelay = !stage.isInternal()
-                && source.stamper() == Stamper.SENDER
-                && source.stampMillis() > tables.sinceMillis()
-                && source.isPrompt()
-                && isRecent(source);
-        if (showsItsDelay) {
+        if (!stage.isInternal() && isRecent(source)) {
+            learnFrom(source);
+        }
+    }
+
+    /**
+     * Says that a call has taken effect which looked at a table or passed its time on. Only that tells a join's events, which it may have
+     * held, from the changes of its own table.
+     */
+    void onTimeUsed(SourceTime source) {
+        long readMillis = source.readMillis();
+        if (stage.isInternal()
+                && readMillis <= clock.highestMillis()
+                && LookupTime.isBrief(readMillis, clock.lowestMillis())) {
+            learnFrom(source);
+        }
+    }
+
+    private void learnFrom(SourceTime source) {
+        if (source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis() || !source.isPrompt()) {
+            return;
+        }
+        skew.onPromptEvent(source, tables.delayMillis());
+        // A join needs the times as they were. On any other way, the sending stage has allowed for early timestamps.
+        if (source.stamper() == Stamper.SENDER && (!stage.isInternal() || joins.involves(stageNumber))) {
             long delayMillis = source.readMillis() - source.stampMillis();
             early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
         }

@@ -3,17 +3,23 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Table;
 import dev.tidewater.engine.time.TimeOfDay;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Since when one range has read its stage's broadcast tables, and the versions of them that it has come to. */
 final class RecordedTables {
+    /** A backlog needs an end that is later than compaction has come, and earlier than its events. So an owner keeps the one that it inherits, and then one this often. */
+    private static final long END_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
+
     private final List<TableCopy<?, ?>> copies;
     private final TimeOfDay clock;
     private boolean areChecked;
     private boolean hasBegun;
     private long createdMillis;
     private long sinceMillis;
+    private long endKeptMillis;
 
     /** In the order of the copies. */
     private List<Table> tables;
@@ -72,7 +78,11 @@ final class RecordedTables {
     }
 
     List<Table> advanceTo(long millis) {
-        tables = copies.stream().map(copy -> copy.advance(of(copy), millis)).toList();
+        boolean keepsLastEnd = Math.abs(clock.nowMillis() - endKeptMillis) >= END_INTERVAL_MILLIS;
+        endKeptMillis = keepsLastEnd ? clock.nowMillis() : endKeptMillis;
+        tables = copies.stream()
+                .map(copy -> copy.advance(of(copy), millis, keepsLastEnd))
+                .toList();
         return tables;
     }
 
@@ -83,6 +93,15 @@ final class RecordedTables {
             most = Math.max(most, copy.aheadMillis());
         }
         return most;
+    }
+
+    /** The longest {@link LeastDelay} among the tables whose changes this worker has seen arrive. */
+    OptionalLong delayMillis() {
+        long longest = Long.MIN_VALUE;
+        for (TableCopy<?, ?> copy : copies) {
+            longest = Math.max(longest, copy.leastDelayMillis().orElse(Long.MIN_VALUE));
+        }
+        return longest == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(longest);
     }
 
     /** Every change so far had been made by this time. */
