@@ -9,7 +9,7 @@ Found in an outside test of ec694b365, which caused it.
 **Cause.** The join makes late events wait for their turns. So each record of a new partition searched all that wait for those of its own origin, in `MarkedRecords.keepAheadOf`. `erasedBy` shares that code.
 
 **Fix.** Timers give the waiting records their order, so the map need not. `TicketKeys` sorts them by origin, generation and turn, and sets apart those that can move no further. A record now reads only those that it moves.
-Only feature level 2 stores such records.
+Only feature level 2 stores such records. One that 304bd8cc0 left waiting still comes in its turn (`MarkedRecordsTest`), though a growth no longer moves it ahead.
 
 **Wrong guesses.** We first undid the wait in two ways. Both reopened [TW1](bug-TW1-late-records-behind-a-join-as-of.md), and each gave another wrong answer.
 

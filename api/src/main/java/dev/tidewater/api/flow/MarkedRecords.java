@@ -88,9 +88,8 @@ final class MarkedRecords<V> {
             return Optional.empty();
         }
         byte[] name = TicketKeys.of(ticket);
-        // It is missing only if an upgrade has abandoned the state.
-        Optional<V> value = Optional.ofNullable(context.state(records).get(name));
-        context.state(records).remove(name);
+        // State of 304bd8cc0 has the second key. Both are missing only if an upgrade has abandoned the state.
+        Optional<V> value = remove(name, context).or(() -> remove(ticket.toBytes(), context));
         // The keys before this one come second, since a scan of them may pass many that are deleted.
         if (!holdsAny(name, TicketKeys.end(), context) && !holdsAny(TicketKeys.start(), name, context)) {
             context.state(counts).remove(Ticket.NO_INSTANT);
@@ -116,6 +115,12 @@ final class MarkedRecords<V> {
         SourceMark.set(
                 context,
                 note.map(name -> SourceMark.readFrom(ByteBuffer.wrap(name).position(start.length))));
+    }
+
+    private Optional<V> remove(byte[] name, Context context) {
+        Optional<V> value = Optional.ofNullable(context.state(records).get(name));
+        context.state(records).remove(name);
+        return value;
     }
 
     private void store(Ticket ticket, V value, Context context) {

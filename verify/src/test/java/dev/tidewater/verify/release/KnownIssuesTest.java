@@ -16,7 +16,7 @@ class KnownIssuesTest {
     private static final Path HOME = Path.of(System.getProperty("tidewater.home", ".."));
     private static final Pattern LISTED = Pattern.compile("^- \\[(\\w+)]", Pattern.MULTILINE);
     private static final Pattern OPEN = Pattern.compile("\\A# (\\w+)\\. .*\\R\\R\\*\\*Open");
-    private static final Pattern EXPECTED = Pattern.compile("KnownBug\\.\\w+Failure\\(\\s*\"(\\w+)\"");
+    private static final Pattern EXPECTED = Pattern.compile("KnownBug\\.\\w+Failure\\(\\s*\"([A-Z]+\\d+\\w*)\"");
 
     @Test
     void theyAreTheBugsThatTheJournalCallsOpen() throws IOException {
