@@ -99,6 +99,11 @@ class ChangingGraphIT {
                         .succeeds();
 
                 assertThat(cluster.running()).noneMatch(id -> id.startsWith("c-new"));
+                assertThat(cluster.status().features().orElseThrow().controllers())
+                        .as("the controllers that the feature level waits for")
+                        .hasSameSizeAs(cluster.running().stream()
+                                .filter(id -> id.startsWith("c"))
+                                .toList());
                 Visitors.awaitCounts(kafka, "counts", 1, visitors.stop());
             }
         }

@@ -82,7 +82,7 @@ final class Upgrade {
         if (starter.record().alive(Member.WORKER).size() > Math.max(1, old.size())) {
             dismissOneSpare();
         }
-        restartControllers();
+        restart(before.alive(Member.CONTROLLER));
     }
 
     void changeGraph(boolean savesFirst) {
@@ -97,7 +97,7 @@ final class Upgrade {
         starter.commit();
         progress.accept("The job has changed to the new graph.");
         await("the new workers to take over", PATIENCE, () -> status().running() && status().activeWorkers() > 0);
-        restartControllers();
+        restart(before.alive(Member.CONTROLLER));
         for (Member worker : old) {
             // They are on their way out already, unless an interrupted upgrade has left some with the new code.
             if (status().workersAndSpares().stream()
@@ -121,6 +121,8 @@ final class Upgrade {
                 .filter(Starter::isGuest)
                 .toList());
         starter.forgetGuests();
+        // They were given the guest's address, and a controller that does not answer holds the feature level back.
+        restart(starter.record().alive(Member.CONTROLLER));
         await("the cluster's own controllers to take over", PATIENCE, () -> status().running());
     }
 
@@ -170,8 +172,8 @@ final class Upgrade {
                 .findFirst();
     }
 
-    private void restartControllers() {
-        for (Member controller : before.alive(Member.CONTROLLER)) {
+    private void restart(List<Member> controllers) {
+        for (Member controller : controllers) {
             if (Starter.isGuest(controller)) {
                 continue;
             }
