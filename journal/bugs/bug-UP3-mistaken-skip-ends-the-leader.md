@@ -9,7 +9,7 @@ Found in an outside test of 3c65c5910. Even without `--yes`, the leader exited w
 `RecordSkipper` worded the consequence, which names the topic, before it looked at the refusal.
 
 ## Fix
-The refusal comes first. `Assessment.ask` also turns any exception of a handler into a refusal, since assessing changes nothing. An exception in applying a remedy still ends the leader, and so does one in a handler's callback after Kafka has answered.
+The refusal comes first. `PendingAssessment.ask` also turns any exception of a handler into a refusal, since assessing changes nothing. An exception in applying a remedy still ends the leader. [CX2](bug-CX2-late-exception-in-an-assessment.md) extended the guard to a handler's callbacks.
 
 **Cost.** None.
 

@@ -52,7 +52,7 @@ final class InputResetter {
         this.tombstones = tombstones;
     }
 
-    void assess(Remedy.ResetInput request, Consumer<Assessment> then) {
+    void assess(Remedy.ResetInput request, PendingAssessment then) {
         List<String> stages =
                 state.layout().inputs().stream().map(JobTopology.Input::stage).toList();
         int stage = request.stage().isEmpty() && stages.size() == 1 ? 0 : stages.indexOf(request.stage());
@@ -60,15 +60,15 @@ final class InputResetter {
             then.accept(new Assessment.Refused("name one of the job's stages: " + String.join(", ", stages)));
             return;
         }
-        context.ports().log().describeTopic(inputOf(stage).topic(), result -> {
+        context.ports().log().describeTopic(inputOf(stage).topic(), then.guarding(result -> {
             switch (result) {
                 case Result.Ok<Log.TopicInfo>(Log.TopicInfo topic) -> measure(request, stage, topic, then);
                 case Result.Failed<Log.TopicInfo> failed -> then.accept(new Assessment.Refused(failed.detail()));
             }
-        });
+        }));
     }
 
-    private void measure(Remedy.ResetInput request, int stage, Log.TopicInfo topic, Consumer<Assessment> then) {
+    private void measure(Remedy.ResetInput request, int stage, Log.TopicInfo topic, PendingAssessment then) {
         JobTopology.Input input = inputOf(stage);
         List<Target> targets = targetsOf(request, stage, topic);
         if (request.pastGaps()) {
@@ -83,18 +83,23 @@ final class InputResetter {
         }
         Map<Target, Result<Bounds>> extents = new HashMap<>();
         for (Target target : targets) {
-            findBounds(new Partition(input.topic(), target.partition(), topic.id()), request.latest(), extent -> {
-                extents.put(target, extent);
-                if (extents.size() == targets.size()) {
-                    boolean unchanged =
-                            inputOf(stage).state().resets().equals(input.state().resets());
-                    then.accept(
-                            unchanged
-                                    ? judge(request, stage, topic.id(), targets, extents)
-                                    : new Assessment.Refused(
-                                            "the input has just been reset; look at the status again"));
-                }
-            });
+            findBounds(
+                    new Partition(input.topic(), target.partition(), topic.id()),
+                    request.latest(),
+                    then.guarding(extent -> {
+                        extents.put(target, extent);
+                        if (extents.size() == targets.size()) {
+                            boolean unchanged = inputOf(stage)
+                                    .state()
+                                    .resets()
+                                    .equals(input.state().resets());
+                            then.accept(
+                                    unchanged
+                                            ? judge(request, stage, topic.id(), targets, extents)
+                                            : new Assessment.Refused(
+                                                    "the input has just been reset; look at the status again"));
+                        }
+                    }));
         }
     }
 

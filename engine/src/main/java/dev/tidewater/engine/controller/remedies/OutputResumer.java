@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -55,12 +54,12 @@ final class OutputResumer {
         this.closingTerms = closingTerms;
     }
 
-    void assess(Remedy.ResumeOutput remedy, Consumer<Assessment> then) {
+    void assess(Remedy.ResumeOutput remedy, PendingAssessment then) {
         assess(remedy, new HashMap<>(), then);
     }
 
     /** Starts again after each producer id that it gets, since the doubts may have changed meanwhile. */
-    private void assess(Remedy.ResumeOutput remedy, Map<Term, Long> newIds, Consumer<Assessment> then) {
+    private void assess(Remedy.ResumeOutput remedy, Map<Term, Long> newIds, PendingAssessment then) {
         List<Blocked> blocked = find(remedy);
         Optional<String> refusal = refusal(remedy, blocked);
         Optional<Term> lackingId = blocked.stream()
@@ -76,7 +75,7 @@ final class OutputResumer {
                 acceptIfOnlyLosses(blocked);
             }));
         } else {
-            context.ports().log().newProducerId(result -> {
+            context.ports().log().newProducerId(then.guarding(result -> {
                 switch (result) {
                     case Result.Failed<Long> failed ->
                         then.accept(new Assessment.Refused(failed.detail() + "; try again"));
@@ -85,7 +84,7 @@ final class OutputResumer {
                         assess(remedy, newIds, then);
                     }
                 }
-            });
+            }));
         }
     }
 

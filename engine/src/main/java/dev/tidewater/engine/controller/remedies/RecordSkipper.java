@@ -16,7 +16,6 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +37,7 @@ final class RecordSkipper {
         this.stuck = stuck;
     }
 
-    void assess(Remedy.SkipRecord skip, Consumer<Assessment> then) {
+    void assess(Remedy.SkipRecord skip, PendingAssessment then) {
         Optional<String> refusal = refusal(skip);
         if (refusal.isPresent()) {
             then.accept(new Assessment.Refused(refusal.get()));
@@ -66,14 +65,14 @@ final class RecordSkipper {
                 .estimateEnds(
                         input.topic(),
                         input.topicPartitions(),
-                        result -> then.accept(
+                        then.guarding(result -> then.accept(
                                 switch (result) {
                                     case Result.Ok<List<Position>>(List<Position> ends) ->
                                         assess(skip, consequence(skip) + more, () -> dropLateBefore(stage, ends));
                                     case Result.Failed<List<Position>> failed ->
                                         new Assessment.Refused(
                                                 "cannot find where " + input.topic() + " ends: " + failed.detail());
-                                }));
+                                })));
     }
 
     private Assessment assess(Remedy.SkipRecord skip, String consequence, Runnable decide) {

@@ -89,7 +89,7 @@ public final class Remedies {
                 .ifPresentOrElse(
                         then,
                         // An assessment may take a while, and a repeat of the request may overtake it.
-                        () -> Assessment.ask(
+                        () -> PendingAssessment.ask(
                                 answer -> assess(request, answer),
                                 assessment -> then.accept(
                                         earlierAnswer(request).orElseGet(() -> conclude(request, assessment)))));
@@ -119,10 +119,10 @@ public final class Remedies {
     }
 
     /** A handler may ask Kafka first, but must judge by the state as it is when it answers. */
-    private void assess(Request.ApplyRemedy request, Consumer<Assessment> then) {
+    private void assess(Request.ApplyRemedy request, PendingAssessment then) {
         switch (request.remedy()) {
             case Remedy.SkipRecord skip ->
-                beliefs.objectionTo(skip).ifPresentOrElse(then, () -> skipper.assess(skip, then));
+                beliefs.objectionTo(skip).ifPresentOrElse(then::accept, () -> skipper.assess(skip, then));
             case Remedy.BelieveTime belief -> then.accept(beliefs.assess(belief));
             case Remedy.RetryRecord retry -> then.accept(hungCalls.assess(retry));
             case Remedy.AcceptLoss _ -> then.accept(repeats.assess(lostTails.assess()));

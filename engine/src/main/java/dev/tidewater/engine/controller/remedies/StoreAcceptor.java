@@ -2,7 +2,6 @@ package dev.tidewater.engine.controller.remedies;
 
 import dev.tidewater.engine.controller.storage.Markers;
 import dev.tidewater.engine.protocol.store.StoreGuard;
-import java.util.function.Consumer;
 
 /**
  * Handles {@link dev.tidewater.engine.protocol.Remedy.AcceptStore}. A store that was emptied, or restored from a backup, looks just like a missing mount or
@@ -18,7 +17,7 @@ public final class StoreAcceptor {
     }
 
     /** A confirmed request is carried out here, before it is logged, so that no answer says done while a crash could undo it. */
-    void assess(boolean confirmed, Consumer<Assessment> then) {
+    void assess(boolean confirmed, PendingAssessment then) {
         String location = guard.ports().store().location();
         if (!guard.check().wrong()) {
             then.accept(new Assessment.Refused("the leading controller has not found its store " + location

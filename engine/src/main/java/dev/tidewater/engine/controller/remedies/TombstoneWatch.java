@@ -15,7 +15,6 @@ import dev.tidewater.engine.storage.checkpoint.InputPast;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Logs the {@code delete.retention.ms} of each table whenever it changes, and an operator's word that a table may pass its gaps. */
@@ -60,7 +59,7 @@ final class TombstoneWatch {
     }
 
     /** @param isBlocked whether some range of the stage has stopped at records that are gone */
-    void assessPassingGaps(int stage, boolean isBlocked, Consumer<Assessment> then) {
+    void assessPassingGaps(int stage, boolean isBlocked, PendingAssessment then) {
         Optional<String> refusal = refusal(context.job().stages().get(stage), isBlocked);
         if (refusal.isPresent()) {
             then.accept(new Assessment.Refused(refusal.get()));
@@ -71,7 +70,7 @@ final class TombstoneWatch {
                 state.layout().sourcesOf(stage).mapToObj(state.layout()::source).toList();
         AllOf<Log.Extent> all = new AllOf<>(
                 partitions.size(),
-                result -> then.accept(
+                then.guarding(result -> then.accept(
                         switch (result) {
                             case Result.Ok<List<Log.Extent>>(List<Log.Extent> extents) ->
                                 passing(
@@ -83,7 +82,7 @@ final class TombstoneWatch {
                                                 askedMillis));
                             case Result.Failed<List<Log.Extent>> failed ->
                                 new Assessment.Refused(failed.detail() + "; try again");
-                        }));
+                        })));
         partitions.forEach(partition -> ports.log().extent(partition, all.part(partition.index())));
     }
 

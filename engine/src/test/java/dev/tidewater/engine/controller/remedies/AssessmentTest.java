@@ -12,7 +12,7 @@ class AssessmentTest {
     void aHandlerThatThrowsRefusesTheRemedy() {
         List<Assessment> answers = new ArrayList<>();
 
-        Assessment.ask(AssessmentTest::fail, answers::add);
+        PendingAssessment.ask(AssessmentTest::fail, answers::add);
 
         assertThat(answers)
                 .singleElement()
@@ -25,7 +25,7 @@ class AssessmentTest {
     void aFailureInApplyingTheRemedyIsNotHidden() {
         Assessment possible = new Assessment.Possible("", () -> {});
 
-        assertThatThrownBy(() -> Assessment.ask(then -> then.accept(possible), AssessmentTest::fail))
+        assertThatThrownBy(() -> PendingAssessment.ask(then -> then.accept(possible), AssessmentTest::fail))
                 .hasMessage("broken");
     }
 
