@@ -273,20 +273,28 @@ final class Proposer {
         if (!active.contains(drained)) {
             return new Proposal.Change("drain " + id, candidates.wanted(), active, List.of(drained), List.of());
         }
-        List<Term> workers = candidates.fill(active, active.size() + 1, List.of(Role.SPARE)).stream()
-                .filter(term -> !term.equals(drained))
-                .toList();
-        Optional<String> heldBack =
-                candidates.heldBack().map(Problem::text).filter(_ -> workers.size() < active.size());
+        // The same plan takes the ranges of those that have had SIGTERM, rather than give them more.
+        Set<Term> leaving = new HashSet<>(candidates.stopping());
+        leaving.retainAll(active);
+        leaving.add(drained);
+        List<Term> withSpares = candidates.fill(active, active.size() + leaving.size(), List.of(Role.SPARE));
+        List<Term> workers =
+                withSpares.stream().filter(term -> !leaving.contains(term)).toList();
+        boolean isReplaced = withSpares.size() > active.size();
+        Optional<String> heldBack = candidates.heldBack().map(Problem::text).filter(_ -> !isReplaced);
         if (heldBack.isPresent()) {
             return new Proposal.Impossible(heldBack.get());
         }
         if (workers.isEmpty()) {
-            return new Proposal.Impossible(id + " is the only worker; start another first");
+            return new Proposal.Impossible(
+                    (leaving.size() == 1 ? id + " is the only worker" : "every other worker is stopping")
+                            + "; start another first");
         }
-        int wanted = workers.size() < active.size()
-                ? Math.max(workers.size(), candidates.wanted() - 1)
-                : candidates.wanted();
+        // A worker that has been stopped is still wanted, so that it gets its share back if it restarts.
+        int wanted = isReplaced ? candidates.wanted() : Math.max(active.size(), candidates.wanted()) - 1;
+        if (useAllWorkers && leaving.size() > 1) {
+            wanted = workers.size();
+        }
         return balance("drain " + id, wanted, workers).draining(drained);
     }
 
