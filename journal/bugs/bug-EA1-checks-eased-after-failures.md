@@ -15,13 +15,13 @@ The ledger's oracle knows one partition for each key. So after the growth it che
 ## Checks that were wrong
 - `OUTPUTS` seed 339 reported a result as published twice. The operator had agreed to two repeats, and this was the last but one that Kafka had kept. The checker also counted a later one that an unclean election had lost. It no longer does, and the number of repeats is bounded as before.
 - `CALM_COPIES` seed 47 reported that nothing moved while 27 kB landed at 3 kB/s. Landing now counts as progress, but only while no event waits. The limit of a minute stays.
-- `GrownOutputTest` gave the leader six polls to find a growth, and all six drew the broker that was behind. Its minute now begins with the first answer that has the growth.
+- `GrownOutputTest` gave the leader six polls to find a growth, and all six drew the broker that was behind. That was [a bug](bug-CX1-one-broker-hides-a-grown-output.md) after all, and the test now allows one poll.
 
 ## Still narrower than they should be
 A second reader of the changed tests asked for these.
 - `BroadcastBusyTableTest` should allow only the notice of a slow worker, and not every problem but a question.
 - `BroadcastStagesTest.aWindowInABacklogSeesNoOlderRowsThanInCalm` never reaches its failover, since an expected failure ends its loop. The test of a key that has seen a later table accepts KN4a's wrong rows.
-- `GrownOutputTest` should bound its polls, and `ProgressChecker` should not count landed bytes that fall.
+- `ProgressChecker` should not count landed bytes that fall.
 - The promise check's `trims` tells `usage` which order to go by, and so no longer covers the default there.
 - `KnownIssuesTest` overlooks ids with a suffix when it looks for expected failures.
 

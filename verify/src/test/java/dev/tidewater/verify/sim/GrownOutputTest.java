@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator doubles the partitions of an output while the job runs. */
 class GrownOutputTest extends StagedJob {
@@ -71,17 +73,22 @@ class GrownOutputTest extends StagedJob {
         assertThat(misplacedIn).as("misplaced keys").isEmpty();
     }
 
-    @Test
-    void aBrokerThatHasNotHeardOfTheGrowthDoesNotEndTheWait() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBrokerThatHasNotHeardOfTheGrowthDoesNotEndTheWait(boolean isAlwaysAsked) {
         operator.client().remedy(new Remedy.AdoptPartitions(topic), true, _ -> {});
         serveEveryKey();
-        cluster.kafka().growUnevenly(topic, 2 * partitions, 600 * SECONDS);
-        // The leader asks every ten seconds, and each time has one chance in three of the broker that has not heard.
+        if (isAlwaysAsked) {
+            cluster.kafka().growBehindTheAskedBroker(topic, 2 * partitions, 600 * SECONDS);
+        } else {
+            cluster.kafka().growUnevenly(topic, 2 * partitions, 600 * SECONDS);
+        }
         BooleanSupplier isFound = () -> operator.status()
                 .filter(job -> job.problems().toString().contains("now has " + 2 * partitions))
                 .isPresent();
-        world.timeline().runUntil(() -> cluster.kafka().hasToldOfGrowth(topic), 300 * SECONDS);
-        await("the growth to be found", isFound);
+        assertThat(world.timeline().runUntil(isFound, 15 * SECONDS))
+                .as("the growth is found by the first poll, and the leader makes one every ten seconds")
+                .isTrue();
         world.timeline().runFor(2 * SECONDS);
         List<Partition> written = new ArrayList<>();
         cluster.kafka().observe((partition, _, _) -> written.add(partition));

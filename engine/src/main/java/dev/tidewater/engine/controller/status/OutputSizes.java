@@ -43,33 +43,39 @@ final class OutputSizes {
     private void check(JobTopology.Topic asked) {
         context.ports().log().countPartitions(asked.name(), result -> {
             if (result instanceof Result.Ok<Integer>(Integer count)) {
-                onCounted(asked.name(), count);
+                JobTopology.Topic known = count > asked.grownTo() ? log(asked, count) : asked;
+                search(known, Math.max(count, known.partitions()), Integer.MAX_VALUE, 0);
             }
         });
     }
 
-    /** Fewer than were found before are the word of a broker that is behind, unless the topic has been created again. */
-    private void onCounted(String topic, int count) {
-        if (count >= outputNamed(topic).grownTo()) {
-            log(topic, count);
+    /**
+     * The broker that gave the count may be behind, so all are asked about the partitions after it. That takes one question if it was right.
+     *
+     * @param stride how far beyond {@code least} to ask, until a missing partition has given a {@code most}
+     */
+    private void search(JobTopology.Topic known, int least, int most, int stride) {
+        if (least == most) {
+            var _ = log(known, least);
             return;
         }
-        context.ports().log().exists(new Partition(topic, count), result -> {
-            if (result instanceof Result.Ok<Boolean>(Boolean exists) && !exists) {
-                log(topic, count);
+        int index = least + Math.min(stride, (most - least) / 2);
+        context.ports().log().exists(new Partition(known.name(), index), result -> {
+            if (result.equals(Result.ok(true))) {
+                search(known, index + 1, most, 2 * (index - least) + 1);
+            } else if (result.equals(Result.ok(false))) {
+                search(known, least, index, stride);
             }
         });
     }
 
-    private void log(String topic, int count) {
-        JobTopology.Topic output = outputNamed(topic);
-        if (!output.foundWith(count).equals(output)) {
-            context.decisions().decide(new ControlEvent.OutputChanged(output.foundWith(count)));
+    /** Logs nothing if the output has changed since Kafka was asked, since the count may then be the older news. */
+    private JobTopology.Topic log(JobTopology.Topic asked, int count) {
+        JobTopology.Topic found = asked.foundWith(count);
+        if (!found.equals(asked) && context.state().layout().outputs().contains(asked)) {
+            context.decisions().decide(new ControlEvent.OutputChanged(found));
         }
-    }
-
-    private JobTopology.Topic outputNamed(String topic) {
-        return context.state().layout().findOutput(topic).orElseThrow();
+        return found;
     }
 
     private static Problem describe(JobTopology.Topic output) {

@@ -27,7 +27,7 @@ public final class SimKafka {
     private final Map<String, TopicId> ids = new HashMap<>();
     private final Map<String, Integer> maxMessageBytes = new HashMap<>();
     private final Map<String, Integer> outdatedCounts = new HashMap<>();
-    private final Set<String> toldGrowths = new HashSet<>();
+    private final Set<String> hiddenGrowths = new HashSet<>();
     private final Set<String> everDeleted = new HashSet<>();
     private final Set<String> offline = new HashSet<>();
     private final Set<String> knownOffline = new HashSet<>();
@@ -79,20 +79,19 @@ public final class SimKafka {
         grow(topic, count);
     }
 
-    /** Whether anybody has yet been given the new number of a topic that has grown unevenly. */
-    public boolean hasToldOfGrowth(String topic) {
-        return toldGrowths.contains(topic);
+    /** As {@link #growUnevenly}, but the broker that is behind is the one that every client keeps asking. */
+    public void growBehindTheAskedBroker(String topic, int count, long lagNanos) {
+        hiddenGrowths.add(topic);
+        world.timeline().after(lagNanos, () -> hiddenGrowths.remove(topic));
+        growUnevenly(topic, count, lagNanos);
     }
 
     /** What some broker says. */
     int countPartitions(String topic) {
         Integer outdated = outdatedCounts.get(topic);
-        if (outdated != null && world.dice().below(BROKERS) == 0) {
+        if (outdated != null && (hiddenGrowths.contains(topic) || world.dice().below(BROKERS) == 0)) {
             world.coverage().reached(InputSituation.GROWTH_UNKNOWN_TO_A_BROKER);
             return outdated;
-        }
-        if (outdated != null) {
-            toldGrowths.add(topic);
         }
         return partitions(topic).size();
     }
