@@ -16,7 +16,7 @@ The range could not go back either. An epoch gets a fallback only once it has sa
 
 We weighed having `TermCloser` judge released epochs too. The new owner may already have the span in memory, so that would block ranges that are well.
 
-A fallback is not handed on across a change of the graph, a reset of the input or a growth. The events since would not be processed as they were, so the way on is a savepoint until the range's first snapshot. Nor is it handed on to a range that begins with no spans ([CV2](bug-CV2-no-going-back-after-a-quiet-move.md)).
+A fallback is not handed on across a change of the graph, a reset of the input or a growth. The events since would not be processed as they were, so the way on is a savepoint until the range's first snapshot. At first it was not handed on to a range that began with no spans either ([CV2](bug-CV2-no-going-back-after-a-quiet-move.md)).
 
 **Cost.** One more checkpoint in the control log for each moved range that begins with spans, in the record that notes its adoption. That is after the flip.
 By arithmetic, a growth from 200 to 320 workers that begins 2,000 epochs with 1 KB each adds 2 MB, spread over the move, where one record may have 17 MB. A restatement still has at most 2,048 fallbacks. Output partitions do not count.

@@ -3,11 +3,11 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,12 +28,23 @@ class LostJournalAfterAQuietMoveTest extends StagedCounts {
     void itCanGoBackAtOnce() {
         loseTheNodesAndTheJournal();
 
-        KnownBug.expectFailure("CV2", "has no snapshot to go back to", this::goBackAndCountOn);
+        goBackAndCountOn();
     }
 
     @Test
     void itCanGoBackOnceItsNewOwnerHasOfferedASnapshot() {
         pass(10);
+        loseTheNodesAndTheJournal();
+
+        goBackAndCountOn();
+    }
+
+    /** One report then has both the release and the first checkpoints of its successors. */
+    @Test
+    void itCanGoBackAtOnceAfterASplitWithinOneWorker() {
+        pass(10);
+        operator.client().command(new Command.Split(Optional.empty()), _ -> {});
+        pass(1);
         loseTheNodesAndTheJournal();
 
         goBackAndCountOn();

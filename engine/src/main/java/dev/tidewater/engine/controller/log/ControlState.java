@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** What the control log says: the same on every controller that has read as far. */
@@ -192,6 +193,11 @@ public final class ControlState {
         state.restore(copy);
         state.outputs.scopes().forgetScopes();
         return state;
+    }
+
+    /** For a recovered state. A copy is not made again when a fallback moves, so the runs of those that it has may have been collected. */
+    public void retainFallbacks(Predicate<Checkpoint> isWhole) {
+        fallbacks.values().removeIf(isWhole.negate());
     }
 
     /** For a recovered state. Decisions that were lost may have used the next numbers. */

@@ -45,7 +45,10 @@ public final class ControlRecovery {
     private final Runnable then;
 
     private record Found(
-            Optional<ControlEvent.Restated> copy, Optional<StoreMarker> marker, Optional<SavepointId> stop) {}
+            Optional<ControlEvent.Restated> copy,
+            Optional<StoreMarker> marker,
+            Optional<SavepointId> stop,
+            Set<String> objects) {}
 
     private ControlRecovery(
             LeaderContext context,
@@ -88,7 +91,8 @@ public final class ControlRecovery {
                 ports.store().list(instance + ".marker.").stream()
                         .flatMap(name -> StoreMarker.parse(name).stream())
                         .max(Comparator.comparingLong(StoreMarker::number).thenComparingLong(StoreMarker::generation)),
-                StopNotes.find(ports.store(), instance));
+                StopNotes.find(ports.store(), instance),
+                Set.copyOf(ports.store().list(instance + ".")));
         ports.tasks()
                 .submit(
                         Tasks.Kind.UPKEEP,
@@ -102,6 +106,8 @@ public final class ControlRecovery {
                             }
                             ControlState copy =
                                     ControlState.recoveredFrom(found.copy().get());
+                            copy.retainFallbacks(
+                                    fallback -> Fallbacks.runsOf(fallback).allMatch(found.objects()::contains));
                             int stages = copy.layout().inputs().size();
                             Optional<Stop> stop = found.stop().map(id -> new Stop(id, stages, true));
                             unfitness

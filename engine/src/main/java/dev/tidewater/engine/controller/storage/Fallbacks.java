@@ -42,23 +42,21 @@ public final class Fallbacks {
     }
 
     /**
-     * An epoch has no fallback of its own until it has saved the spans that it began with. So it is given its predecessors', which the
-     * log is about to forget.
+     * An epoch has no fallback of its own until it has saved the spans that it began with, and its worker has offered one. So it is given
+     * its predecessors', which the log is about to forget. They have all closed, whether or not the log says so yet.
      *
      * @param first the checkpoint by which it is going to stand alone
      */
     public static void handOn(LeaderContext context, Checkpoint first) {
         ControlState state = context.state();
         EpochState tenure = state.tenure(first.epoch());
-        boolean hasOthersSpans =
-                first.spans().stream().anyMatch(span -> !span.epoch().equals(first.epoch()));
-        if (hasOthersSpans && !tenure.standsAlone() && state.fallbacks().size() < MOST_RANGES) {
-            find(state, tenure, _ -> false)
+        if (!tenure.standsAlone() && state.fallbacks().size() < MOST_RANGES) {
+            find(state, tenure, _ -> true)
                     .ifPresent(it -> context.decisions().decide(new ControlEvent.FallbackMoved(it)));
         }
     }
 
-    /** @param goesBack whether an open predecessor goes back too. Any other may yet close further on */
+    /** @param goesBack whether a predecessor that is open in the log goes back too. Any other may yet close further on */
     public static Optional<Checkpoint> find(ControlState state, EpochState tenure, Predicate<EpochState> goesBack) {
         return tenure.closing()
                 .filter(closing -> closing.spans().isEmpty())
@@ -88,7 +86,7 @@ public final class Fallbacks {
                         .noneMatch(reset -> reset.liesBetween(from.epoch(), to.epoch()));
     }
 
-    private static Stream<String> runsOf(Checkpoint checkpoint) {
+    static Stream<String> runsOf(Checkpoint checkpoint) {
         return checkpoint.layers().stream().map(layer -> layer.run().name());
     }
 }
