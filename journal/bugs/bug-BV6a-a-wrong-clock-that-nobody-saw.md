@@ -15,7 +15,7 @@ In one run both were sent then, and the event needs the old row. In the other th
 | an early timestamp at 11:45, and sound ones since | that clock was mended | its sender was silent, and others sent |
 | a few timestamps that were 0.3 s early, with the times above a tenth as far apart | a sender lingered now and then | one of several senders is slow |
 
-An event that is stamped over 0.4 s before a confirmed end is not believed: it gets the later table, or the job asks. That says nothing of the events after it, since one record that was held up looks the same.
+An event that is stamped over 0.4 s before a confirmed end is not believed: it gets the later table, or the job asks. In a long backlog that says nothing of the events after it, since one record that was held up looks the same.
 
 **What would not help.** Adding 0.8 s to every lookup in a backlog would cover the small errors, but give sound jobs later rows. Only the latest table covers a clock that goes wrong in the outage.
 

@@ -67,6 +67,22 @@ class BroadcastClocksTest extends StagedPrices {
     }
 
     @Test
+    void aSlowSenderIsNoticedThoughItsRecordsAreNeverReadPromptly() {
+        pass(60);
+        Runnable wake = begin(Outage.PAUSE);
+        write(INPUT, "key", "0", 5_000);
+        wake.run();
+        pass(5);
+        during(Outage.PAUSE, () -> {
+            price("key", "2");
+            write(INPUT, "key", "0", 5_000);
+            price("key", "3");
+        });
+
+        assertHealthyWith(1L, 2L);
+    }
+
+    @Test
     void clocksThatHaveLongBeenSoundAreBelievedAgain() {
         pass(10);
         write(ROWS, "other", "1", -3_000);

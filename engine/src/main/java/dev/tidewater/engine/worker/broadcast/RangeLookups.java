@@ -239,14 +239,23 @@ public final class RangeLookups {
     }
 
     private void learnFrom(SourceTime source) {
-        if (source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis() || !source.isPrompt()) {
+        if (source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis()) {
             return;
         }
-        skew.onPromptEvent(source, tables.delayMillis());
+        if (source.isPrompt()) {
+            skew.onPromptEvent(source, tables.delayMillis());
+        }
         // A join needs the times as they were. On any other way, the sending stage has allowed for early timestamps.
         if (source.stamper() == Stamper.SENDER && (!stage.isInternal() || joins.involves(stageNumber))) {
             long delayMillis = source.readMillis() - source.stampMillis();
-            early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
+            if (source.isPrompt()) {
+                early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
+            } else if (LookupTime.isBrief(source.sentAfterMillis(), source.readMillis())) {
+                // A record of a transaction is never prompt. What an allowance has added proves nothing.
+                long provenMillis = source.sentAfterMillis() - source.stampMillis();
+                boolean isProven = provenMillis > SourceTime.SENDING_MILLIS + 1;
+                early.observe(isProven ? provenMillis : 0, delayMillis, clock.nowMillis());
+            }
         }
     }
 
