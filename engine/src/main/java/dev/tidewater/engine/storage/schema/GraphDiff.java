@@ -142,6 +142,7 @@ public final class GraphDiff {
         GraphDiff diff =
                 new GraphDiff(new JobSchema(withDropped, List.of(), true), List.of(), Lineage.UNKNOWN, job, Map.of());
         return diff.firstOf(diff::missingRows)
+                .or(() -> diff.firstOf(stage -> diff.replacements.obstacleToTakingOver(stage.name(), false)))
                 .or(
                         () -> diff.firstOf(stage -> diff.isKept(stage.name())
                                         ? diff.staleRows(stage.name(), false)
@@ -159,7 +160,9 @@ public final class GraphDiff {
 
     private Optional<String> obstacleIn(Stage<?, ?> stage) {
         String name = stage.name();
-        return (isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name))
+        return replacements
+                .obstacleToTakingOver(name, true)
+                .or(() -> isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name))
                 .or(() -> missingRows(stage))
                 .or(() -> unlistedTimers(stage))
                 .or(() -> waitingRows(stage));
@@ -210,7 +213,21 @@ public final class GraphDiff {
                         "would begin to get records from stage %s, whose watermark may be behind its own, so they would be late. Give one of the two a new name to start it empty"
                                 ::formatted)
                 .or(() -> Sides.swap(stage, before, after))
-                .or(() -> staleRows(stage, true));
+                .or(() -> staleRows(stage, true))
+                .or(() -> gainedJoin(stage));
+    }
+
+    /** The rows that a kept stage has been sent so far are not in the state of a join that it gains. */
+    private Optional<String> gainedJoin(String stage) {
+        boolean keepsItsRows = HeldRecords.rowsOf(after.stageNamed(stage).orElseThrow()).stream()
+                .allMatch(rows -> before.declares(stage, rows));
+        return Sides.sourcesOf(stage, Sides.RIGHT, after).stream()
+                .flatMap(source -> replacements.earlierReaderFor(source).stream())
+                .findFirst()
+                .filter(_ -> !keepsItsRows)
+                .map(
+                        "would gain a join whose table lacks all the rows which stage %s has read so far. Give the join's stage a new name, and read that topic again under another name that you give with named(...)"
+                                ::formatted);
     }
 
     /** Each join keeps its own copy of a table, and a kept stage has passed its rows on already. */

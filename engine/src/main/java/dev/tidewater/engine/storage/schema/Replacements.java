@@ -108,6 +108,24 @@ public final class Replacements {
                 .or(() -> doubtAbout(stage, old));
     }
 
+    /** Why a new stage must not feed a kept one in the place of another reader of its topic that stays, if it would. */
+    Optional<String> obstacleToTakingOver(String stage, boolean isUpgrade) {
+        Wiring now = Wiring.of(stage, after);
+        String byResuming = isUpgrade
+                ? ". Or give that stage a new name too, which drops its own state, and give --drop %3$s --start %2$s=resume"
+                : "";
+        return after.stageNames().stream()
+                .filter(old ->
+                        formerSelfOf(stage).isEmpty() && !isNew(old) && !now.isInternal() && readsTheTopicOf(now, old))
+                .flatMap(old -> job.stages().stream()
+                        .filter(kept -> followsBoth(kept, old, stage) && !affects(old, kept))
+                        .map(kept ->
+                                ("would send stage %1$s records of %2$s that it has had from stage %3$s already. Let stage %3$s go on feeding it"
+                                                + byResuming)
+                                        .formatted(kept.name(), now.topic(), old)))
+                .findFirst();
+    }
+
     /** To go back might repeat results, and not to might leave some out. */
     private Optional<String> doubtAbout(String stage, String old) {
         return outputsReplayedTo(stage)
@@ -166,8 +184,7 @@ public final class Replacements {
         Wiring now = Wiring.of(stage, after);
         List<String> all = before.stageNames().stream()
                 .filter(old -> isNew(stage) && after.stageNamed(old).isEmpty())
-                .filter(old -> Wiring.of(old, before).topic().equals(now.topic())
-                        && Wiring.of(old, before).isInternal() == now.isInternal())
+                .filter(old -> readsTheTopicOf(now, old))
                 .toList();
         List<String> alike = all.stream()
                 .filter(old -> keptAfterBoth(old, stage).isPresent())
@@ -177,11 +194,18 @@ public final class Replacements {
 
     private Optional<String> keptAfterBoth(String old, String stage) {
         return job.stages().stream()
-                .filter(kept -> !isNew(kept.name())
-                        && Wiring.upstreamOf(kept.name(), before).contains(old)
-                        && affects(stage, kept))
+                .filter(kept -> followsBoth(kept, old, stage))
                 .map(Stage::name)
                 .findFirst();
+    }
+
+    private boolean followsBoth(Stage<?, ?> kept, String old, String stage) {
+        return !isNew(kept.name()) && Wiring.upstreamOf(kept.name(), before).contains(old) && affects(stage, kept);
+    }
+
+    private boolean readsTheTopicOf(Wiring now, String old) {
+        Wiring was = Wiring.of(old, before);
+        return was.topic().equals(now.topic()) && was.isInternal() == now.isInternal();
     }
 
     /** The rows of a new join's table go no further than that join. */

@@ -176,6 +176,44 @@ class GraphDiffTest {
     }
 
     @Test
+    void aSecondReaderCannotTakeOverAKeptStageUnlessBothResume() {
+        Job running = job(pipeline -> lastOf(pipeline.from(reading("in"))));
+        Function<String, Job> next = other -> job(pipeline -> {
+            pipeline.from(reading("in").named(other)).to(OUT);
+            return lastOf(pipeline.from(reading("in").named("again")));
+        });
+
+        assertThat(obstacle(running, next.apply("in")))
+                .contains("would send stage last", "--drop in --start in=resume");
+        assertThat(obstacle(running, next.apply("new"), Map.of("new", StartKind.RESUME, "again", StartKind.RESUME)))
+                .isEmpty();
+        assertThat(GraphDiff.obstacleToImport(
+                        next.apply("in"), List.of("in", "last"), List.of(JobSchema.of(running, List.of()))))
+                .hasValueSatisfying(why -> assertThat(why).endsWith("Let stage in go on feeding it"));
+    }
+
+    private static Flow<String, String> lastOf(Flow<String, String> flow) {
+        return flow.keyBy(value -> value, Codecs.STRING, Codecs.STRING).process("last", (_, _, _, _) -> {});
+    }
+
+    @Test
+    void aNewJoinInAKeptStageIsToldToReadItsTableAgain() {
+        Job byHand = job(pipeline -> pipeline.from(reading("in"))
+                .byKey()
+                .connect(pipeline.table(reading("rows")).changes())
+                .process("priced", (_, _, _, _) -> {}));
+        Job next = job(pipeline -> joined("priced", pipeline.from(reading("in")), pipeline.table(reading("rows"))));
+        Job asAdvised = job(pipeline -> joined(
+                "new",
+                pipeline.from(reading("in")),
+                pipeline.table(reading("rows").named("again"))));
+
+        assertThat(obstacle(byHand, next)).contains("its stage priced would gain a join");
+        assertThat(obstacle(byHand, asAdvised, Map.of("again", StartKind.EARLIEST)))
+                .isEmpty();
+    }
+
+    @Test
     void aKeptStageWithEventTimeTakesNoRecordsFromAnotherKeptOne() {
         Job apart = job(pipeline -> {
             pipeline.from(timed("b")).to(OUT);
