@@ -112,7 +112,7 @@ public final class Replacements {
     Optional<String> obstacleToTakingOver(String stage, boolean isUpgrade) {
         Wiring now = Wiring.of(stage, after);
         String byResuming = isUpgrade
-                ? ". Or give that stage a new name too, which drops its own state, and give --drop %3$s --start %2$s=resume"
+                ? ". Or give stage %3$s a new name too, which drops its own state, and give --drop %3$s --start %2$s=resume"
                 : "";
         return after.stageNames().stream()
                 .filter(old ->
