@@ -648,5 +648,39 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [WV1](bugs/bug-WV1-early-requests-and-broadcast-tables.md). With a broadcast table, timers that asked early repeated their requests
 - [WV2](bugs/bug-WV2-correction-from-a-chained-window.md). A correction overtook its closing result if its window was chained to a `reduce`
 - [WV3](bugs/bug-WV3-held-correction-past-its-lateness.md). A held correction got a turn beyond its allowed lateness
+- [BX1](bugs/bug-BX1-failover-reads-an-old-burst.md). During a stall, a failover read tens of megabytes of journal that were long out of date
+- [BX2](bugs/bug-BX2-copy-rate-spent-on-nothing.md). After many overtaking orders, a move spent its copy rate on requests that could bring nothing
+- [BX3](bugs/bug-BX3-progress-checker-misjudges.md). The simulator's progress check objected to two right runs, and took falling bytes for progress
+- [CV2](bugs/bug-CV2-no-going-back-after-a-quiet-move.md). A range that has just moved while it was quiet cannot go back
+- [CX1](bugs/bug-CX1-one-broker-hides-a-grown-output.md). One broker that was behind could hide an output's growth
+- [CX2](bugs/bug-CX2-late-exception-in-an-assessment.md). An exception in a remedy's assessment ended the leader if it came after Kafka had answered
+- [CX3](bugs/bug-CX3-gone-guest-holds-the-feature-level.md). After a change of the graph, a local cluster waited for a controller that had gone
+- [CX4](bugs/bug-CX4-drain-into-a-stopping-worker.md). A drain gave ranges to a worker that had had SIGTERM
+- [CX5](bugs/bug-CX5-recovered-fallback-without-its-runs.md). After a recovery of the control log, a range could go back to a snapshot that had been collected
+- [GX1](bugs/bug-GX1-restore-drops-pending-tombstones.md). A restore onto more partitions forgot a load's pending tombstones
+- [GX2](bugs/bug-GX2-savepoint-forgets-a-skip.md). A savepoint forgot a confirmed skip
+- [GX3](bugs/bug-GX3-same-fields-asked-of-different-stages.md). An upgrade was asked about a join whose sides are different stages
+- [GX4](bugs/bug-GX4-answer-without-last-modified.md). An answer without `Last-Modified` made the store look exchanged
+- [JX1](bugs/bug-JX1-a-gap-among-later-changes.md). Compaction among later changes stopped a broadcast lookup
+- [JX2](bugs/bug-JX2-compaction-overtakes-a-paused-worker.md). A paused worker took its last broadcast row for the predecessor of the next
+- [JX3](bugs/bug-JX3-a-new-owner-forgets-a-confirmed-end.md). After a failover, a `join` believed a timestamp that the last owner knew to be too early
+- [JX4](bugs/bug-JX4-a-small-steady-error-of-a-clock.md). A backlog ignored a small error of a clock that calm had shown
+- [KV6](bugs/bug-KV6-start-time-ignored.md). A start time was ignored although nothing would repeat
+- [OX1](bugs/bug-OX1-new-join-gets-an-empty-table.md). A new join got an empty table if a kept stage followed it
+- [OX2](bugs/bug-OX2-added-table-moves-a-load.md). An added table gave a kept join's backlog rows from its future
+- [OX3](bugs/bug-OX3-import-gives-a-join-another-table.md). An import let a kept join go on with another table's rows
+- [OX4](bugs/bug-OX4-copy-leaves-out-an-unfinished-note.md). `savepoint copy` left out the note of an unfinished `copy-unread`
+- [OX5](bugs/bug-OX5-zero-that-an-edition-leaves-out.md). A zero that a Protobuf edition leaves out was read as the job's default
+- [OX6](bugs/bug-OX6-bare-oneof.md). Bare Protobuf dropped one of two fields that the job has in a `oneof`
+- [OX7](bugs/bug-OX7-second-reader-repeats-a-history.md). A second reader sent a kept stage its topic's whole history again
+- [OX8](bugs/bug-OX8-kept-stage-gains-a-join.md). A new join in a kept stage began with an empty table
+- [RC3](bugs/bug-RC3-slow-backlog-of-large-records.md). A backlog of large records in one partition took over three minutes
+- [TX1](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md). A broadcast lookup behind a `join` forgot a slow clock
+- [TX2](bugs/bug-TX2-an-election-excuses-a-slow-clock.md). After an election, a broadcast lookup forgot a slow clock
+- [TX3](bugs/bug-TX3-an-old-gap-stops-a-restart.md). Once a broadcast table had been compacted, a short restart stopped the job
+- [TX4](bugs/bug-TX4-two-writers-and-a-stalled-broker.md). A stalled broker stopped a broadcast lookup if the table had two writers
+- [TX5](bugs/bug-TX5-rows-that-are-sent-again.md). Sending a broadcast table's rows again stopped a job
+- [TX6](bugs/bug-TX6-a-slow-sender-of-transactions.md). A slow clock was never learnt from a sender of transactions
+- [WV4](bugs/bug-WV4-quadratic-join-after-a-growth.md). After a growth, `joinAsOf` took quadratic time for a key with many late records
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).

@@ -19,3 +19,5 @@ That takes up to a `collection-interval` (5 s), and longer while an output is st
 
 ## Test
 `LostJournalAfterAQuietMoveTest.itCanGoBackAtOnce` fails without the fix. The case has not been run again on real processes.
+
+`fallbacks.pml` models this fix, with those of PC5 and CX5. It was written after them.

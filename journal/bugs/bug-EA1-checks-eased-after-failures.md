@@ -19,17 +19,15 @@ The ledger's oracle knows one partition for each key. So after the growth it che
 - `CALM_COPIES` seed 47 reported that nothing moved while 27 kB landed at 3 kB/s. Landing now counts as progress, but only while no event waits. The limit of a minute stays.
 - `GrownOutputTest` gave the leader six polls to find a growth, and all six drew the broker that was behind. That was [a bug](bug-CX1-one-broker-hides-a-grown-output.md) after all, and the test now allows one poll.
 
-## Still narrower than they should be
-A second reader of the changed tests asked for these.
-- `GrownOutputTest` should bound its polls, and `ProgressChecker` should not count landed bytes that fall.
-- `BroadcastBusyTableTest` should allow only the notice of a slow worker, and not every problem but a question.
-- `BroadcastStagesTest.aWindowInABacklogSeesNoOlderRowsThanInCalm` never reaches its failover, since an expected failure ends its loop. The test of a key that has seen a later table accepts KN4a's wrong rows.
-- `ProgressChecker` should not count landed bytes that fall.
-- The promise check's `trims` tells `usage` which order to go by, and so no longer covers the default there.
-- `KnownIssuesTest` overlooks ids with a suffix when it looks for expected failures.
+## Checks that a second reader found too narrow
+- `BroadcastBusyTableTest` allows only the notice of a slow worker, and beside it that a worker is missing.
+- `BroadcastStagesTest` reaches its failover, and expects exactly KN4a's failure where it accepted those rows.
+- `ProgressChecker` no longer counts landed bytes that fall, and `KnownIssuesTest` sees ids with a suffix.
+- `GraphChangeTest` holds up the records of a dropped stage itself, and fails if stages stop undrained.
+- **Unchanged:** the promise check's `trims` tells `usage` to go by stamps before it moves the job's clocks an hour ahead of the senders'. So that step does not cover the default, under which the job asks.
 
 ## Runs
 - `check.sh 930001 60` and `check.sh 6109 40 changes=storm` passed with the stricter judge, and with no excuse for PR85. The second tells its join to go by stamps.
 - `LEDGER` 92013 and 92059, and `GROWING_JOINS` 19 and 65, passed. Later changes have given those seeds other dice.
 - 58 of 60 `GROWN_LEDGER` seeds from 92000 failed at first, since `ProgressChecker` compared the sum of a range's offsets with one partition's end. It now compares each source with its own.
-- Seed 92052 then still failed, before its growth. See [the leads](leads.md).
+- Seed 92052 then still failed, before its growth. That is [BX3](bug-BX3-progress-checker-misjudges.md).
