@@ -21,6 +21,7 @@ final class DurableReplies {
     private final LeaderContext context;
     private final ControlLogWriter decisions;
     private final StatusBuilder overview;
+    private final WakeCheck wakes;
     private @Nullable Observation late;
     private long lateTakenNanos;
 
@@ -33,9 +34,11 @@ final class DurableReplies {
         this.context = context;
         this.decisions = context.decisions();
         this.overview = overview;
+        this.wakes = new WakeCheck(context);
     }
 
     void tick() {
+        wakes.tick();
         if (!decisions.isSlow()) {
             late = null;
         } else if (preparing == 0) {
@@ -56,7 +59,7 @@ final class DurableReplies {
     }
 
     void describe(Consumer<Response> reply) {
-        if (late != null && decisions.obstacle().isEmpty()) {
+        if (late != null && mayAnswerAtOnce()) {
             reply.accept(new Response.Status(aged(late.status())));
         } else {
             whenDurable(new Response.Status(overview.status()), reply);
@@ -64,11 +67,24 @@ final class DurableReplies {
     }
 
     void observe(long lastMillis, Consumer<Response> reply) {
-        if (late != null && decisions.obstacle().isEmpty()) {
+        if (late != null && mayAnswerAtOnce()) {
             reply.accept(new Response.Observed(late.withStatus(aged(late.status()))));
         } else {
             whenDurable(new Response.Observed(overview.observe(lastMillis)), reply);
         }
+    }
+
+    /** A dry run promises nothing, so it need not wait for decisions. It must still not come from a replaced leader. */
+    void preview(Response response, Consumer<Response> reply) {
+        if (wakes.mayHaveBeenReplaced()) {
+            whenDurable(response, reply);
+        } else {
+            reply.accept(response);
+        }
+    }
+
+    private boolean mayAnswerAtOnce() {
+        return decisions.obstacle().isEmpty() && !wakes.mayHaveBeenReplaced();
     }
 
     /** That no input was waiting some time ago does not show that none is now. */
@@ -91,7 +107,11 @@ final class DurableReplies {
             // Whoever has this answer must not be shown an earlier plan.
             prepare();
         }
-        decisions.whenDurable(() -> once.send(response));
+        if (wakes.mayHaveBeenReplaced()) {
+            decisions.whenConfirmed(() -> once.send(response));
+        } else {
+            decisions.whenDurable(() -> once.send(response));
+        }
         if (once.to != null) {
             Duration beforeItGivesUp =
                     context.settings().failureTimeout().multipliedBy(3).dividedBy(4);

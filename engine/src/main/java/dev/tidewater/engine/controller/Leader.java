@@ -273,7 +273,8 @@ final class Leader implements RpcEndpoint.Handler {
             }
             case Request.Describe _ -> replies.describe(reply);
             case Request.DescribeLevels _ -> reply.accept(new Response.Levels(levels.own()));
-            case Request.Preview(Command command) -> reply.accept(new Response.Decided(planning.preview(command)));
+            case Request.Preview(Command command) ->
+                replies.preview(new Response.Decided(planning.preview(command)), reply);
             case Request.Observe(long lastMillis) -> replies.observe(lastMillis, reply);
             case Request.Order order ->
                 planning.take(order, verdict -> replies.whenDurable(new Response.Decided(verdict), reply));
