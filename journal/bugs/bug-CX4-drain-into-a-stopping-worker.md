@@ -10,7 +10,7 @@ A worker that is stopping stays active for a moment, so that several stops make 
 
 ## Fix
 The drain leaves out those that are stopping, and takes a spare for each. They still count as wanted, as after any SIGTERM.
-`rebalance`, `split` and the relief of hot ranges still plan over all active workers. They release nobody, so that costs only a second move.
+[CX6](bug-CX6-rebalance-onto-a-stopping-worker.md) does the same for `rebalance` and `split`.
 
 **Cost.** One pass over the workers for each drain.
 

@@ -9,11 +9,12 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An operator drains one worker just after another has had SIGTERM. */
+/** An operator drains one worker, or gives another order, just after a worker has had SIGTERM. */
 class DrainBesideAStopTest extends StagedFleet {
     DrainBesideAStopTest() {
         super(6, Settings.DEFAULTS);
@@ -47,12 +48,37 @@ class DrainBesideAStopTest extends StagedFleet {
         assertEveryEventIsAnswered();
     }
 
-    /** Returns the answer to the drain. */
+    @ParameterizedTest
+    @CsvSource({"rebalance, 0", "rebalance, 1", "split, 0", "split, 1"})
+    void anotherOrderAlsoEmptiesTheWorkerThatIsStopping(String order, int spares) {
+        startUnderLoad(2, spares);
+        Machine stopped = activeWorkers().getFirst();
+        Optional<String> range = owners().entrySet().stream()
+                .filter(owned -> !owned.getValue().equals(stopped.workerId()))
+                .map(owned -> owned.getKey().toString())
+                .sorted()
+                .findFirst();
+
+        var _ = stopAndOrder(stopped, order.equals("split") ? new Command.Split(range) : new Command.Rebalance());
+
+        assertThat(status().plan().reason()).startsWith(order);
+        assertThat(activeWorkers()).hasSize(1 + spares).doesNotContain(stopped);
+        cluster.boot(stopped);
+        pass(30);
+        assertThat(owners().values().stream().distinct()).hasSize(2);
+        assertEveryEventIsAnswered();
+    }
+
     private String stopAndDrain(Machine stopped, Machine drained) {
+        return stopAndOrder(stopped, new Command.Drain(drained.workerId()));
+    }
+
+    /** Returns the answer to the order. */
+    private String stopAndOrder(Machine stopped, Command command) {
         stopped.terminate(Duration.ofSeconds(8), _ -> {});
         world.timeline().runFor(250 * MILLIS);
         List<Object> answers = new ArrayList<>();
-        operator.client().command(new Command.Drain(drained.workerId()), answers::add);
+        operator.client().command(command, answers::add);
         pass(15);
         return answers.toString();
     }

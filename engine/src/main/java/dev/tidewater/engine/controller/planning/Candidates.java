@@ -16,6 +16,7 @@ import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -181,6 +182,20 @@ final class Candidates {
                         .flatMap(report -> report.store().found())
                         .filter(found -> found.number() + 2 <= latest)
                         .isPresent();
+    }
+
+    /**
+     * The workers of an operator's order: the active ones, with a spare, if there is one, in the place of each that leaves. Those that
+     * have had SIGTERM leave too, so that the same plan takes their ranges rather than give them more.
+     */
+    List<Term> goingOnWithout(Set<Term> drained) {
+        List<Term> active = active();
+        Set<Term> leaving = new HashSet<>(stopping());
+        leaving.addAll(drained);
+        leaving.retainAll(active);
+        return fill(active, active.size() + leaving.size(), List.of(Role.SPARE)).stream()
+                .filter(term -> !leaving.contains(term))
+                .toList();
     }
 
     /** In any role. */

@@ -93,6 +93,9 @@ final class Proposer {
             when candidates.active().isEmpty() || candidates.hasOrphans() ->
                 new Proposal.Impossible("some ranges have no owner just now; try again when the job is running");
             case Command.Drain(String worker) -> drain(worker);
+            case Command.Split _, Command.Rebalance _
+            when candidates.goingOnWithout(Set.of()).isEmpty() ->
+                new Proposal.Impossible("every worker is stopping; start another first");
             case Command.Split(Optional<String> range) -> split(range);
             case Command.Merge(Optional<Long> partition) -> merge(partition);
             case Command.Rebalance _ -> rebalance();
@@ -202,13 +205,18 @@ final class Proposer {
 
     /** Evens out the load that the active workers have just now, whatever that moves, since an operator has asked for it. */
     private Proposal.Change rebalance() {
-        List<Term> workers = candidates.active();
+        List<Term> workers = candidates.goingOnWithout(Set.of());
         PartitionIds ids = state.layout().ids();
         List<Holding> recent = holdings.withRecentLoad();
         List<Placement> layout = holdings.evidenceOfOverload().isEmpty()
                 ? withinDisks(recent, workers, balanced(recent, workers, true))
                 : grained(gathered(recent, workers, StageBalancer.level(recent, workers, ids), true));
-        return new Proposal.Change("rebalance", candidates.wanted(), workers, List.of(), layout);
+        return new Proposal.Change("rebalance", wantedWith(workers), workers, List.of(), layout);
+    }
+
+    /** A worker that has been stopped is still wanted, unless the job uses whoever is there. */
+    private int wantedWith(List<Term> workers) {
+        return useAllWorkers && !workers.containsAll(candidates.active()) ? workers.size() : candidates.wanted();
     }
 
     /** Moves the cuts that an earlier build made within the key groups of a join's stage, once every range has an owner. */
@@ -273,26 +281,21 @@ final class Proposer {
         if (!active.contains(drained)) {
             return new Proposal.Change("drain " + id, candidates.wanted(), active, List.of(drained), List.of());
         }
-        // The same plan takes the ranges of those that have had SIGTERM, rather than give them more.
-        Set<Term> leaving = new HashSet<>(candidates.stopping());
-        leaving.retainAll(active);
-        leaving.add(drained);
-        List<Term> withSpares = candidates.fill(active, active.size() + leaving.size(), List.of(Role.SPARE));
-        List<Term> workers =
-                withSpares.stream().filter(term -> !leaving.contains(term)).toList();
-        boolean isReplaced = withSpares.size() > active.size();
+        List<Term> workers = candidates.goingOnWithout(Set.of(drained));
+        long leaving = active.stream().filter(term -> !workers.contains(term)).count();
+        boolean isReplaced = !active.containsAll(workers);
         Optional<String> heldBack = candidates.heldBack().map(Problem::text).filter(_ -> !isReplaced);
         if (heldBack.isPresent()) {
             return new Proposal.Impossible(heldBack.get());
         }
         if (workers.isEmpty()) {
             return new Proposal.Impossible(
-                    (leaving.size() == 1 ? id + " is the only worker" : "every other worker is stopping")
+                    (leaving == 1 ? id + " is the only worker" : "every other worker is stopping")
                             + "; start another first");
         }
         // A worker that has been stopped is still wanted, so that it gets its share back if it restarts.
         int wanted = isReplaced ? candidates.wanted() : Math.max(active.size(), candidates.wanted()) - 1;
-        if (useAllWorkers && leaving.size() > 1) {
+        if (useAllWorkers && leaving > 1) {
             wanted = workers.size();
         }
         return balance("drain " + id, wanted, workers).draining(drained);
@@ -307,13 +310,14 @@ final class Proposer {
             return new Proposal.Impossible("no range is called " + name.orElse("") + "; the status lists them");
         }
         Range range = chosen.get().range();
+        List<Term> workers = candidates.goingOnWithout(Set.of());
         List<Placement> layout;
         try {
-            layout = grained(Planner.split(current, candidates.active(), range));
+            layout = grained(Planner.split(current, workers, range));
         } catch (IllegalArgumentException e) {
             return new Proposal.Impossible(String.valueOf(e.getMessage()));
         }
-        return new Proposal.Change("split " + range, candidates.wanted(), candidates.active(), List.of(), layout);
+        return new Proposal.Change("split " + range, wantedWith(workers), workers, List.of(), layout);
     }
 
     private Proposal merge(Optional<Long> partition) {
