@@ -34,3 +34,5 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A restore does not carry standing skips of timers, or of records between stages, so the job blocks there again.
 - librdkafka keeps a record for 300 s, but a job counts one as held up by an outage only within three minutes, and may ask after that.
 - Four runs with an outage of a broker had 1 to 11 events that saw a later broadcast row. The test's sender had probably been blocked after it noted the time.
+- Under a read quota, a backlog of 60 kB records in six partitions caused 2.7 times its size in traffic, and 2.5 times before the fix of RC3. Records of 6 kB caused 1.1 times. Each ran once, with no wrong answer. `BrokerReads.add` takes the last read's fetch size, whatever this read may keep.
+- A blocked range may keep both of a worker's loans for backlogs.

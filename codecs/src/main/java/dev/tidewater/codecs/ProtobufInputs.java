@@ -66,6 +66,9 @@ final class ProtobufInputs {
                 break;
             }
             Field field = fields.get(WireFormat.getTagFieldNumber(tag));
+            if (field != null && wireType == WireFormat.WIRETYPE_START_GROUP) {
+                field = field.asDelimited();
+            }
             if (field != null && wireType == wireTypeOf(field.written())) {
                 if (field.isWrittenRepeated() && !field.read().isRepeated()) {
                     require(!seen.get(field.read().getIndex()), field);

@@ -34,7 +34,15 @@ final class ProtobufResolution {
             boolean isWrittenRepeated,
             Map<Integer, Field> within,
             BitSet rivals,
-            boolean hasOtherDefault) {}
+            boolean hasOtherDefault) {
+        /** An edition may write a message as a group, and its schema still calls that a message. */
+        Field asDelimited() {
+            return isDeclared && written == FieldDescriptor.Type.MESSAGE
+                    ? new Field(
+                            read, FieldDescriptor.Type.GROUP, true, isWrittenRepeated, within, rivals, hasOtherDefault)
+                    : this;
+        }
+    }
 
     private record Pair(Descriptor read, Optional<String> written) {}
 

@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto.ReservedRange;
+import com.google.protobuf.DescriptorProtos.Edition;
 import com.google.protobuf.DescriptorProtos.FeatureSet.FieldPresence;
+import com.google.protobuf.DescriptorProtos.FeatureSet.MessageEncoding;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileOptions;
@@ -225,6 +227,31 @@ class ProtobufInputsTest {
                 "s", PROTOBUF, Base64.getEncoder().encodeToString(file.build().toByteArray()));
 
         assertWaits(ProtobufCodec.of(FileOptions.parser()).in(registry), framed(id, "00"), "another default");
+    }
+
+    @Test
+    void aMessageThatAnEditionWritesAsAGroupIsCheckedToo() throws DescriptorValidationException {
+        FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder()
+                .setName("m.proto")
+                .setSyntax("editions")
+                .setEdition(Edition.EDITION_2023);
+        file.getOptionsBuilder().getFeaturesBuilder().setMessageEncoding(MessageEncoding.DELIMITED);
+        DescriptorProto.Builder message = file.addMessageTypeBuilder().setName("M");
+        message.addFieldBuilder().setName("inner").setNumber(1).setTypeName("M");
+        message.addFieldBuilder().setName("n").setNumber(2).setType(FieldDescriptorProto.Type.TYPE_INT32);
+        DynamicMessage empty = DynamicMessage.getDefaultInstance(
+                FileDescriptor.buildFrom(file.build(), new FileDescriptor[0]).findMessageTypeByName("M"));
+        Codec<DynamicMessage> messages =
+                ProtobufCodec.of(empty.getParserForType()).in(registry);
+        int id = registry.register(
+                "s",
+                PROTOBUF,
+                "edition = '2023'; option features.message_encoding = DELIMITED; message M { M inner = 1; int64 n = 2; }");
+
+        assertWaits(messages, framed(id, "000b1080e497d0120c"), "the int64 in");
+        assertThat(read(messages, framed(id, "000b10070c")).toByteArray())
+                .asHexString()
+                .isEqualTo("0B10070C");
     }
 
     @Test
