@@ -67,6 +67,24 @@ class BroadcastClocksTest extends StagedPrices {
     }
 
     @Test
+    void aSlowSenderThatBeginsInAShortPauseMissesNoChange() {
+        pass(60);
+        Runnable wake = begin(Outage.PAUSE);
+        pass(3);
+        for (int price = 2; price <= 3; price++) {
+            price("key", "" + price);
+            for (int event = 0; event < 300; event++) {
+                produce(INPUT, 0, 8_000);
+            }
+        }
+        wake.run();
+        pass(20);
+
+        assertThat(problems()).isEmpty();
+        assertThat(laterResults().subList(300, 600)).containsOnly(3L);
+    }
+
+    @Test
     void aSlowSenderIsNoticedThoughItsRecordsAreNeverReadPromptly() {
         pass(60);
         Runnable wake = begin(Outage.PAUSE);

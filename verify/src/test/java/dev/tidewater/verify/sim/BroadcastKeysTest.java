@@ -9,6 +9,8 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -374,6 +376,65 @@ class BroadcastKeysTest extends StagedCounts {
         pass(30);
 
         assertThat(counts()).hasSize(21).containsOnly(4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRowWithAnOlderIdDoesNotStandInForOneThatKafkaHasCompacted(boolean wasCounted) {
+        if (wasCounted) {
+            write(0, "2promo", "1third");
+            pass(20);
+        }
+        restartAround(() -> {
+            if (!wasCounted) {
+                write(0, "2promo", "1third");
+            }
+            askAndChangeAndCompact();
+        });
+        assertThat(counts()).containsExactly(4L);
+        Remedy.OrderJoin advice = new Remedy.OrderJoin(INPUT, JoinOrder.ARRIVAL);
+        assertThat(problems().toString()).contains("Kafka has compacted it", advice.command());
+
+        order(advice);
+
+        assertThat(ask()).containsExactly(4L, 7L, 7L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRowWithAnOlderIdIsNoQuestionIfTheGapsCannotHaveHeldItsSuccessor(boolean isGapOlder) {
+        Runnable changeTwice = () -> List.of("1one", "1two").forEach(row -> write(0, "1other", row));
+        if (isGapOlder) {
+            changeTwice.run();
+            pass(20);
+        }
+        restartAround(() -> {
+            if (!isGapOlder) {
+                changeTwice.run();
+                write(0, "1promo", "1full");
+            }
+            askAndChangeAndCompact();
+        });
+
+        assertThat(counts()).containsExactly(4L, 4L);
+    }
+
+    private void restartAround(Runnable sends) {
+        cluster.workers().forEach(worker -> worker.kill());
+        pass(3);
+        sends.run();
+        pass(30);
+        cluster.workers().forEach(cluster::boot);
+        pass(30);
+    }
+
+    private void askAndChangeAndCompact() {
+        pass(1);
+        send("promo", "event");
+        pass(3);
+        write(0, "2promo", "1quarter");
+        pass(1);
+        only(TABLE).compactByKey();
     }
 
     private void gainKeys(String prefix, int perSecond) {

@@ -67,8 +67,11 @@ public record BroadcastPast(
 
     public record Place(@Field(1) int partition, @Field(2) long offset) {}
 
-    /** @param rows how many keys had a row before the offset, or -1. A reader that finds fewer knows that compaction has taken some */
-    public record Prefix(@Field(1) long offset, @Field(2) int rows) {}
+    /**
+     * @param rows how many keys had a row before the offset, or -1. A reader that finds fewer knows that compaction has taken some
+     * @param offsetSum the sum of those rows' offsets, or 0 if it is not known. It shows whether a reader has found the same rows
+     */
+    public record Prefix(@Field(1) long offset, @Field(2) int rows, @Field(value = 443, optional = true) long offsetSum) {}
 
     /** For the keys of a slice that these ranges held. It is empty unless all of them have one. */
     public static Optional<BroadcastPast> inherit(Slice bounds, List<Checkpoint> predecessors) {

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * partition as it was before any recent offset.
  *
  * <p>Compaction removes a key's older records first. So a record that a load finds was its key's row until the next one that it finds.
- * Before a key's first record there may have been another, if the log has gaps.
+ * Before a key's first record there may have been another, if the log has gaps. Kafka compacts by bytes, so the same holds for a gap
+ * between two records that write their key in different ways.
  */
 final class PartitionChanges<K, V> {
     /** About what a change's objects take, apart from its rows. */
@@ -45,7 +46,7 @@ final class PartitionChanges<K, V> {
             @Nullable Row<K, V> replaced,
             ChangeTime time,
             long sureUntilMillis,
-            int rowsBefore,
+            RowTally rowsBefore,
             long gapEnd) {
         Change {
             if (replaced != null) {
@@ -72,7 +73,7 @@ final class PartitionChanges<K, V> {
     private ChangeTime lastTime = ChangeTime.LONG_AGO;
     private long start;
     private long end;
-    private int rows;
+    private RowTally rows = RowTally.NONE;
     private long bytes;
     private long droppedTombstoneMillis;
     private OptionalLong latestMillisAtStart = OptionalLong.empty();
@@ -122,12 +123,12 @@ final class PartitionChanges<K, V> {
                                 row.identity(), byKey.lowerEntry(new Place(row.identity(), row.offset)))
                         .map(Change::row))
                 .orElse(null);
-        boolean isUnsure = isUnsureOf(replaced);
+        passedGapEnd = Math.min(row.offset, gapEnd) > end ? Math.min(row.offset, gapEnd) : passedGapEnd;
+        boolean isUnsure = isUnsureOf(replaced, row);
         if (replaced != null && !isUnsure) {
             row.onFollowing(replaced);
         }
         lastTime = lastTime.next(row.timestampMillis, confirmedMillis, readMillis);
-        passedGapEnd = Math.min(row.offset, gapEnd) > end ? Math.min(row.offset, gapEnd) : passedGapEnd;
         Change<K, V> change =
                 new Change<>(row, replaced, lastTime, isUnsure ? confirmedMillis : Long.MAX_VALUE, rows, passedGapEnd);
         inOrder.add(change);
@@ -138,9 +139,9 @@ final class PartitionChanges<K, V> {
             }
             steps.add(change);
         });
-        rows += countOf(row) - countOf(replaced);
-        endsWithTombstone = row.isTombstone() || (endsWithTombstone && countOf(replaced) > 0);
-        idleTombstones += row.isTombstone() && countOf(replaced) == 0 ? 1 : 0;
+        rows = rows.plus(row).minus(replaced);
+        endsWithTombstone = row.isTombstone() || (endsWithTombstone && RowTally.counts(replaced));
+        idleTombstones += row.isTombstone() && !RowTally.counts(replaced) ? 1 : 0;
         bytes += change.bytes();
         end = row.offset + 1;
         unsureEnd = isUnsure ? end : unsureEnd;
@@ -186,14 +187,14 @@ final class PartitionChanges<K, V> {
     }
 
     /** Only after a load's last pass is it known what each record replaced. */
-    void endPasses(int presentRows) {
+    void endPasses(RowTally presentRows) {
         rows = presentRows;
         unsureEnd = 0;
         passedGapEnd = gapEnd;
-        int rowsBefore = presentRows;
+        RowTally rowsBefore = presentRows;
         for (Change<K, V> change : List.copyOf(inOrder).reversed()) {
-            boolean isUnsure = isUnsureOf(change.replaced);
-            rowsBefore -= countOf(change.row) - countOf(change.replaced);
+            boolean isUnsure = isUnsureOf(change.replaced, change.row);
+            rowsBefore = rowsBefore.minus(change.row).plus(change.replaced);
             amend(new Change<>(
                     change.row,
                     change.replaced,
@@ -234,7 +235,8 @@ final class PartitionChanges<K, V> {
     }
 
     Prefix prefixAt(Cut cut) {
-        return new Prefix(Math.min(cut.offset, end), cut.isWhole ? rowsBefore(cut.offset) : -1);
+        long offset = Math.min(cut.offset, end);
+        return cut.isWhole ? rowsBefore(offset).before(offset) : new Prefix(offset, -1, 0);
     }
 
     boolean hasChangedSince(Cut cut) {
@@ -296,8 +298,9 @@ final class PartitionChanges<K, V> {
         return latestMillisAtStart.getAsLong();
     }
 
-    private boolean isUnsureOf(@Nullable Row<K, V> replaced) {
-        return gapEnd > confirmedEnd && (replaced == null || replaced.offset < Math.max(confirmedEnd, followedEnd));
+    private boolean isUnsureOf(@Nullable Row<K, V> replaced, Row<K, V> row) {
+        return gapEnd > confirmedEnd && (replaced == null || replaced.offset < Math.max(confirmedEnd, followedEnd)
+            || (replaced.offset < passedGapEnd && !replaced.isCompactedWith(row)));
     }
 
     private void amend(Change<K, V> change) {
@@ -316,10 +319,10 @@ final class PartitionChanges<K, V> {
         long lastGapEnd = before == inOrder.size() ? gapEnd : inOrder.get(before).gapEnd;
         return cutOffset >= recorded.offset()
                 && recorded.offset() >= Math.max(start, lastGapEnd)
-                && rowsBefore(recorded.offset()) == recorded.rows();
+                && rowsBefore(recorded.offset()).agreesWith(recorded);
     }
 
-    private int rowsBefore(long offset) {
+    private RowTally rowsBefore(long offset) {
         int before = countBefore(offset);
         return before == inOrder.size() ? rows : inOrder.get(before).rowsBefore;
     }
@@ -356,9 +359,5 @@ final class PartitionChanges<K, V> {
             }
         }
         return low;
-    }
-
-    private static int countOf(@Nullable Row<?, ?> row) {
-        return row == null || row.isTombstone() ? 0 : 1;
     }
 }

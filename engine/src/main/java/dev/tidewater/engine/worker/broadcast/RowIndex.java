@@ -94,10 +94,8 @@ final class RowIndex<K, V> {
     }
 
     /** As if the topic had no other partition. */
-    int rowCountIn(int partition) {
-        return (int) keys().flatMap(key -> key.lastIn(partition).stream())
-                .filter(row -> !row.isTombstone())
-                .count();
+    RowTally rowsIn(int partition) {
+        return RowTally.of(keys().flatMap(key -> key.lastIn(partition).stream()));
     }
 
     Stream<KeyRecords<K, V>> keys() {

@@ -20,7 +20,7 @@ final class TableHistory<K, V> {
     static final long MAX_BYTES = 32 << 20;
 
     private static final int MOST_EARLIER_ENDS = 3;
-    private static final Prefix NOTHING = new Prefix(0, 0);
+    private static final Prefix NOTHING = new Prefix(0, 0, 0);
 
     private final RowIndex<K, V> index;
     private final List<PartitionChanges<K, V>> partitions = new ArrayList<>();
@@ -88,7 +88,7 @@ final class TableHistory<K, V> {
         }
         IntStream.range(0, offsets.length).forEach(i -> {
             if (hasTakenPasses) {
-                partitions.get(i).endPasses(index.rowCountIn(i));
+                partitions.get(i).endPasses(index.rowsIn(i));
             }
             partitions.get(i).onConfirmed(offsets[i], askedMillis);
         });
