@@ -266,7 +266,7 @@ class ImportTest {
 
     @Test
     void whatARangeKnowsOfItsBroadcastTablesComesBack() throws IOException {
-        byte[] past = BroadcastPast.FORMAT.encode(new BroadcastPast(1, 2, List.of(), 3, 4, 5, List.of(), 6));
+        byte[] past = BroadcastPast.FORMAT.encode(new BroadcastPast(1, 2, List.of(), 3, 4, 5, List.of(), 6, 7));
 
         theNotesOnUndeclaredStateAndThePastOfAnInputComeBack(
                 "'broadcast':'" + Base64.getEncoder().encodeToString(past) + "','ahead':[]");

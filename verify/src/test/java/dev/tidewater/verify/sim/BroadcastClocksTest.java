@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,17 +72,13 @@ class BroadcastClocksTest extends StagedPrices {
         pass(60);
         Runnable wake = begin(Outage.PAUSE);
         pass(3);
-        for (int price = 2; price <= 3; price++) {
-            price("key", "" + price);
-            for (int event = 0; event < 300; event++) {
-                produce(INPUT, 0, 8_000);
-            }
-        }
+        write(INPUT, "other", "0", 8_000);
+        price("key", "2");
+        write(INPUT, "key", "0", 8_000);
         wake.run();
         pass(20);
 
-        assertThat(problems()).isEmpty();
-        assertThat(laterResults().subList(300, 600)).containsOnly(3L);
+        assertHealthyWith(0L, 2L);
     }
 
     @Test
@@ -153,6 +150,32 @@ class BroadcastClocksTest extends StagedPrices {
         });
 
         KnownBug.expectFailure("BV6a", "[1L]", () -> assertHealthyWith(2L));
+    }
+
+    @Test
+    void anEventSeesNoLaterChangeThatAnotherWriterDeliveredFirst() {
+        List<Runnable> mends =
+                List.of(cluster.kafka().takeOffline(INPUT), cluster.kafka().takeOffline(ROWS));
+        pass(30);
+        write(ROWS, "key", "2", 1_000);
+        write(ROWS, "other", "1", 26_000);
+        write(INPUT, "key", "0", 25_000);
+        mends.forEach(Runnable::run);
+        pass(20);
+
+        KnownBug.expectFailure("TX4a", "[2L]", () -> assertHealthyWith(1L));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "PAUSE", "RESTART"})
+    void anEventMissesNoChangeOfAFastWriterThatASoundOneHasFollowed(Outage outage) {
+        during(outage, () -> {
+            write(ROWS, "key", "2", -25_000);
+            price("other", "1");
+            use("key");
+        });
+
+        assertHealthyWith(2L);
     }
 
     private void alternateInCalm(long eventAgeMillis, long rowAgeMillis) {

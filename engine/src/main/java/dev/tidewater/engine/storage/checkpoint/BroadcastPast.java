@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param sentAfterMillis its unread input reached Kafka after this time
  * @param earlyMillis by how much the timestamps of its input were too early when it last kept up, or 0
  * @param skewMillis by how much they steadily lagged those of its tables then, if that was too little to count as early; or 0
+ * @param leastEarlyMillis as {@code earlyMillis}, but also by records that were not read promptly, which show only a part of an error
  */
 public record BroadcastPast(
         @Field(1) long sinceMillis,
@@ -28,7 +29,8 @@ public record BroadcastPast(
         @Field(5) long sentAfterMillis,
         @Field(6) long earlyMillis,
         @Field(7) List<Table> tables,
-        @Field(value = 441, optional = true) long skewMillis) {
+        @Field(value = 441, optional = true) long skewMillis,
+        @Field(value = 444, optional = true) long leastEarlyMillis) {
     /** As exports have it. */
     public static final WireFormat<BroadcastPast> FORMAT = new WireFormat<>(BroadcastPast.class, 1);
 
@@ -71,7 +73,10 @@ public record BroadcastPast(
      * @param rows how many keys had a row before the offset, or -1. A reader that finds fewer knows that compaction has taken some
      * @param offsetSum the sum of those rows' offsets, or 0 if it is not known. It shows whether a reader has found the same rows
      */
-    public record Prefix(@Field(1) long offset, @Field(2) int rows, @Field(value = 443, optional = true) long offsetSum) {}
+    public record Prefix(
+            @Field(1) long offset,
+            @Field(2) int rows,
+            @Field(value = 443, optional = true) long offsetSum) {}
 
     /** For the keys of a slice that these ranges held. It is empty unless all of them have one. */
     public static Optional<BroadcastPast> inherit(Slice bounds, List<Checkpoint> predecessors) {
@@ -95,7 +100,8 @@ public record BroadcastPast(
                 parts.stream().mapToLong(BroadcastPast::sentAfterMillis).min().orElseThrow(),
                 parts.stream().mapToLong(BroadcastPast::earlyMillis).max().orElseThrow(),
                 slowest.tables,
-                parts.stream().mapToLong(BroadcastPast::skewMillis).max().orElseThrow()));
+                parts.stream().mapToLong(BroadcastPast::skewMillis).max().orElseThrow(),
+                parts.stream().mapToLong(BroadcastPast::leastEarlyMillis).max().orElseThrow()));
     }
 
     /** For keys that have changed partitions, so that a slice no longer says which they are. */
@@ -108,7 +114,8 @@ public record BroadcastPast(
                 sentAfterMillis,
                 earlyMillis,
                 tables,
-                skewMillis);
+                skewMillis,
+                leastEarlyMillis);
     }
 
     private static Stream<Lead> leadsOf(Checkpoint part) {

@@ -299,8 +299,10 @@ final class PartitionChanges<K, V> {
     }
 
     private boolean isUnsureOf(@Nullable Row<K, V> replaced, Row<K, V> row) {
-        return gapEnd > confirmedEnd && (replaced == null || replaced.offset < Math.max(confirmedEnd, followedEnd)
-            || (replaced.offset < passedGapEnd && !replaced.isCompactedWith(row)));
+        return gapEnd > confirmedEnd
+                && (replaced == null
+                        || replaced.offset < Math.max(confirmedEnd, followedEnd)
+                        || (replaced.offset < passedGapEnd && !replaced.isCompactedWith(row)));
     }
 
     private void amend(Change<K, V> change) {

@@ -38,6 +38,10 @@ public final class RangeLookups {
     private List<BroadcastPast.Lead> leads;
     private long reachedMillis;
     private final ClockError early = new ClockError();
+
+    /** The same by prompt records alone. Any other shows only the least that an error is. */
+    private final ClockError measuredEarly = new ClockError();
+
     private final SteadySkew skew;
     private final long inheritedSentAfterMillis;
 
@@ -50,7 +54,7 @@ public final class RangeLookups {
             @Nullable InputProgress progress,
             Optional<BroadcastPast> inherited,
             long createdMillis) {
-        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of(), 0));
+        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of(), 0, 0));
         this.stage = stage;
         this.stageNumber = stageNumber;
         this.copies = copies;
@@ -62,7 +66,8 @@ public final class RangeLookups {
         this.seenInBackfill = new KeyTimes(past.backfillMillis());
         this.leads = past.leads();
         this.reachedMillis = past.reachedMillis();
-        this.early.recall(past.earlyMillis(), clock.nowMillis());
+        this.early.recall(Math.max(past.earlyMillis(), past.leastEarlyMillis()), clock.nowMillis());
+        this.measuredEarly.recall(past.earlyMillis(), clock.nowMillis());
         this.skew = new SteadySkew(past.skewMillis());
         this.inheritedSentAfterMillis = past.sentAfterMillis();
     }
@@ -83,9 +88,10 @@ public final class RangeLookups {
                 leads,
                 seenInBackfill.highestMillis(),
                 sentAfterMillis,
-                early.millis(),
+                measuredEarly.millis(),
                 tables.advanceTo(passedMillis),
-                skew.millis()));
+                skew.millis(),
+                early.millis()));
     }
 
     /** What a dry call of a record sees. Null if it must stop at a table. */
@@ -152,11 +158,17 @@ public final class RangeLookups {
         }
         // A backlog does not show that a timestamp is early, so it counts as early as those before the backlog.
         // The doubt is kept brief, so that the later table counts and nobody is asked.
-        long readMillis = Math.min(source.readMillis(), arrivedBy);
+        long readMillis = hasUnmeasuredError(source) ? source.readMillis() : Math.min(source.readMillis(), arrivedBy);
         long sentAfter = Math.max(stamp + SourceTime.SENDING_MILLIS + 1, readMillis - LookupTime.BRIEF_MILLIS);
         // An outage of Kafka explains a late arrival, but it has mended no clock.
         Stamper stamper = source.stamper() == Stamper.HELD_UP ? Stamper.SENDER : source.stamper();
         return new SourceTime(stamp, Math.max(source.sentAfterMillis(), sentAfter), readMillis, stamper);
+    }
+
+    /** Whether a record that was read soon after its arrival is stamped earlier than any prompt one was. */
+    private boolean hasUnmeasuredError(SourceTime source) {
+        return source.stampMillis() + measuredEarly.millis() + SourceTime.SENDING_MILLIS < source.sentAfterMillis()
+                && LookupTime.isBrief(source.sentAfterMillis(), source.readMillis());
     }
 
     SourceTime fromEnvelope(SourceTime source) {
@@ -249,12 +261,15 @@ public final class RangeLookups {
         if (source.stamper() == Stamper.SENDER && (!stage.isInternal() || joins.involves(stageNumber))) {
             long delayMillis = source.readMillis() - source.stampMillis();
             if (source.isPrompt()) {
-                early.observe(source.isStampedEarly() ? delayMillis : 0, delayMillis, clock.nowMillis());
+                long errorMillis = source.isStampedEarly() ? delayMillis : 0;
+                early.observe(errorMillis, delayMillis, clock.nowMillis());
+                measuredEarly.observe(errorMillis, delayMillis, clock.nowMillis());
             } else if (LookupTime.isBrief(source.sentAfterMillis(), source.readMillis())) {
                 // A record of a transaction is never prompt. What an allowance has added proves nothing.
                 long provenMillis = source.sentAfterMillis() - source.stampMillis();
                 boolean isProven = provenMillis > SourceTime.SENDING_MILLIS + 1;
                 early.observe(isProven ? provenMillis : 0, delayMillis, clock.nowMillis());
+                measuredEarly.observe(0, delayMillis, clock.nowMillis());
             }
         }
     }
