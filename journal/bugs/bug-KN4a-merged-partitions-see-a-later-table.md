@@ -12,4 +12,8 @@ A backlog does not show which sender stamped a record, so all get the allowance 
   That takes timers in every such stage, and rounds of marks: 307,200 records each at 320 workers and 960 partitions.
 - The sources could each wait at a change until all have reached it. One failed partition would then stop the others, and a busy table would cost a round trip for each change, so the job might never catch up.
 
-**Test.** `BroadcastStagesTest.oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes` is expected to fail. So is the last check of `aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked`.
+**An attempt that failed.** It took only the allowance for another sender's clock: a key whose prompt events had all been sound got none. Such a key then saw the row of its time.
+But a key does not name a sender. A slow sender that used it in the backlog missed an acknowledged change, which breaks PR86, so the attempt was undone.
+`BroadcastClocksTest.aSlowSenderMissesNoChangeUnderAKeyThatOnlySoundOnesHadUsed` showed that.
+
+**Test.** `BroadcastStagesTest.oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes` is expected to fail. So is the last check of `aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked`, and `BroadcastClocksTest.aSoundSendersKeyGetsNoAllowanceForAnotherSendersClock`.

@@ -14,6 +14,7 @@ A worker remembers the lowest offset at which any count has held, and has every 
 The topic's `min.compaction.lag.ms` is no proof, since it may have been raised after the compaction.
 
 **Not covered.** A new job has recorded no count. It still asks if it starts behind on a compacted table, and looks up a key whose first record is later than the event.
+No right answer can be known there, since the log does not say whose record a gap held.
 
 **Test.** `BroadcastStagesTest.whatWasCompactedWhileALaterStageWasIdleIsNoQuestion` and `BroadcastBacklogTest.anOldGapIsNoQuestionForAnEventThatFollowsTheCommitOfALaterOne` failed before.
 

@@ -10,6 +10,6 @@ Found on real processes by a tester. No release had it. Clocks were sound, and t
 
 **Test.** `BroadcastBacklogTest.changesThatTwoWritersKeptThroughAnOutageOfKafkaAreNoQuestion` failed before.
 
-**Not covered.** A version is a prefix of the partition, so an event that sees the second writer's change also sees all that the first delivered before it. In the rerun on real processes, 613 of 5,662 events saw a later row, against 2,660 of 6,016 in d85756c7.
+**Not covered.** A version is a prefix of the partition, so an event that sees the second writer's change also sees all that the first delivered before it. In the rerun on real processes, 613 of 5,662 events saw a later row, against 2,660 of 6,016 in d85756c7. That is [TX4a](bug-TX4a-another-writers-later-changes.md).
 
 **Cost.** Nothing at any size. A writer whose clock is 15 s to three minutes slow looks the same. A backlog now sees its changes that much early without a question, as it would have after either answer. No event misses a change.

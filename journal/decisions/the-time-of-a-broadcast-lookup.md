@@ -17,8 +17,8 @@ Only the winners below were built.
 | In memory for as long as some range needs them. | One blocked range would fill the heap. |
 | The last 32 MiB of changes in memory, rebuilt from the topic. | Won. It must notice when compaction has taken a version. |
 
-Nearly every compacted topic has gaps, so a gap alone cannot be a reason to ask. The cleaner removes a key's older records first, so a record that survives is the true predecessor of the next.
-For a key with none, the range's commits hold an offset of the table and the number of rows there. A new worker that counts as many, and finds no gap beyond, has every later version.
+Nearly every compacted topic has gaps, so a gap alone cannot be a reason to ask. The cleaner removes a key's older records first, so a record that survives is the true predecessor of the next, if their keys have the same bytes.
+For a key with none, the range's commits hold an offset of the table with the number of rows there and the sum of their offsets. A new worker that comes to the same numbers, and finds no gap beyond, has every later version.
 
 ## A key that cannot have both
 Behind a `keyBy`, partitions catch up at different speeds, so one key's events come out of order. The row of an event's time is then older than one that the key has seen.

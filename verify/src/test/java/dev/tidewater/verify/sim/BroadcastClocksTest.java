@@ -178,6 +178,31 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(2L);
     }
 
+    @Test
+    void aSoundSendersKeyGetsNoAllowanceForAnotherSendersClock() {
+        useInABacklogAfterASlowEventOfAnotherKey(0);
+
+        KnownBug.expectFailure("KN4a", "[0L, 1L, 3L]", () -> assertHealthyWith(0L, 1L, 2L));
+    }
+
+    @Test
+    void aSlowSenderMissesNoChangeUnderAKeyThatOnlySoundOnesHadUsed() {
+        useInABacklogAfterASlowEventOfAnotherKey(3_000);
+
+        assertHealthyWith(0L, 1L, 2L);
+    }
+
+    private void useInABacklogAfterASlowEventOfAnotherKey(long ageMillis) {
+        pass(60);
+        write(INPUT, "other", "0", 3_000);
+        use("key");
+        during(Outage.PAUSE, () -> {
+            price("key", "2");
+            write(INPUT, "key", "0", ageMillis);
+            price("key", "3");
+        });
+    }
+
     private void alternateInCalm(long eventAgeMillis, long rowAgeMillis) {
         for (int event = 0; event < CALM_EVENTS; event++) {
             write(ROWS, "key", "1", rowAgeMillis);
