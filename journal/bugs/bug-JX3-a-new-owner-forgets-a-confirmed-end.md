@@ -11,4 +11,7 @@ It has a reading of the progress clock and one of the time of day, and the earli
 
 **Test.** `JoinOrderTest.aNewOwnerAsksAboutAnEventThatIsStampedBeforeTheLastOneConfirmedAnEnd` failed before. `aNewOwnerBelievesSoundStampsWhateverItsClockAndTheLastOwners` and `CheckpointTest` guard sound jobs.
 
-**Cost.** About 20 bytes in each such commit, so 20 kB a round at 960 ranges. There is no new commit or request. The questions that [KN2](bug-KN2-old-stamps-in-a-backlog.md) asks after a pause now also come after a failover, with [2 s of slack](bug-TY2-a-lingering-batch-stops-a-join.md).
+**Cost.** About 20 bytes in each such commit, so 20 kB a round at 960 ranges. There is no new commit or request. The questions that [KN2](bug-KN2-old-stamps-in-a-backlog.md) asks after a pause now also come after a failover.
+
+**Slack was tried and undone.** A batch that lingers in its sender for over 0.4 s at the last commit can raise the question too, as the simulator showed. Taking the inherited confirmation for 2 s older avoided that.
+But such a sender is already asked about in calm, and a clock that is 2 s slow would have been believed, and have missed a change.

@@ -68,23 +68,6 @@ class JoinOrderTest extends StagedJoin {
         assertHealthyWith(1L, row);
     }
 
-    @Test
-    void aNewOwnerDoesNotAskAboutAnEventThatLingeredInItsSenderAtTheLastCommit() {
-        for (int event = 0; event < 3; event++) {
-            produce(INPUT, 0, 0);
-            pass(1);
-        }
-        cluster.workers().forEach(Machine::kill);
-        produce(INPUT, 0, 2_500);
-        pass(5);
-        produce(ROWS, 2, 0);
-        pass(5);
-        cluster.workers().forEach(cluster::boot);
-        pass(30);
-
-        assertHealthyWith(1L, 1L, 1L, 1L);
-    }
-
     @ParameterizedTest
     @CsvSource({"0, 0", "20000, 0", "3600000, 0", "0, 20000", "-20000, 0", "0, -20000"})
     void aNewOwnerBelievesSoundStampsWhateverItsClockAndTheLastOwners(long oldSkewMillis, long newSkewMillis) {

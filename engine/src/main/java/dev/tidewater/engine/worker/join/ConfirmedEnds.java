@@ -28,12 +28,6 @@ public final class ConfirmedEnds implements InputProgress {
     /** Less than the pause between two idle rounds. */
     private static final long STALL_MILLIS = SourceTime.SENDING_MILLIS / 2;
 
-    /**
-     * A sender with a long {@code linger.ms} always holds a batch when a range makes its last commit. An inherited confirmation counts as
-     * older by this much, or that batch would dispute every change of the outage.
-     */
-    private static final long LINGER_MILLIS = 2_000;
-
     private record Source(InputQueue input, Staircase ends) {}
 
     private final List<Source> sources;
@@ -134,9 +128,7 @@ public final class ConfirmedEnds implements InputProgress {
             return own;
         }
         long ageMillis = timeOfDay.lowestMillis() - inherited.get().timeOfDayMillis();
-        return ageMillis < 0
-                ? own
-                : Math.min(inherited.get().progressMillis(), clock.earliestMillis() - ageMillis) - LINGER_MILLIS;
+        return ageMillis < 0 ? own : Math.min(inherited.get().progressMillis(), clock.earliestMillis() - ageMillis);
     }
 
     /** The same by this owner's word alone. */
