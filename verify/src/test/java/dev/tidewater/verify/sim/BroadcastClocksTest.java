@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.KnownBug;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +65,20 @@ class BroadcastClocksTest extends StagedPrices {
         });
 
         assertHealthyWith(3L);
+    }
+
+    @Test
+    void aSlowSenderThatBeginsInAShortPauseMissesNoChange() {
+        pass(60);
+        Runnable wake = begin(Outage.PAUSE);
+        pass(3);
+        write(INPUT, "other", "0", 8_000);
+        price("key", "2");
+        write(INPUT, "key", "0", 8_000);
+        wake.run();
+        pass(20);
+
+        assertHealthyWith(0L, 2L);
     }
 
     @Test
@@ -135,6 +150,57 @@ class BroadcastClocksTest extends StagedPrices {
         });
 
         KnownBug.expectFailure("BV6a", "[1L]", () -> assertHealthyWith(2L));
+    }
+
+    @Test
+    void anEventSeesNoLaterChangeThatAnotherWriterDeliveredFirst() {
+        List<Runnable> mends =
+                List.of(cluster.kafka().takeOffline(INPUT), cluster.kafka().takeOffline(ROWS));
+        pass(30);
+        write(ROWS, "key", "2", 1_000);
+        write(ROWS, "other", "1", 26_000);
+        write(INPUT, "key", "0", 25_000);
+        mends.forEach(Runnable::run);
+        pass(20);
+
+        KnownBug.expectFailure("TX4a", "[2L]", () -> assertHealthyWith(1L));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "PAUSE", "RESTART"})
+    void anEventMissesNoChangeOfAFastWriterThatASoundOneHasFollowed(Outage outage) {
+        during(outage, () -> {
+            write(ROWS, "key", "2", -25_000);
+            price("other", "1");
+            use("key");
+        });
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void aSoundSendersKeyGetsNoAllowanceForAnotherSendersClock() {
+        useInABacklogAfterASlowEventOfAnotherKey(0);
+
+        KnownBug.expectFailure("KN4a", "[0L, 1L, 3L]", () -> assertHealthyWith(0L, 1L, 2L));
+    }
+
+    @Test
+    void aSlowSenderMissesNoChangeUnderAKeyThatOnlySoundOnesHadUsed() {
+        useInABacklogAfterASlowEventOfAnotherKey(3_000);
+
+        assertHealthyWith(0L, 1L, 2L);
+    }
+
+    private void useInABacklogAfterASlowEventOfAnotherKey(long ageMillis) {
+        pass(60);
+        write(INPUT, "other", "0", 3_000);
+        use("key");
+        during(Outage.PAUSE, () -> {
+            price("key", "2");
+            write(INPUT, "key", "0", ageMillis);
+            price("key", "3");
+        });
     }
 
     private void alternateInCalm(long eventAgeMillis, long rowAgeMillis) {
