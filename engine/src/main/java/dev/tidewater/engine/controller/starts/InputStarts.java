@@ -61,7 +61,7 @@ public record InputStarts(Map<String, StartAt> byTopic, Optional<StartAt> forStr
             case StartAt.Latest _ -> StartKind.MOVING;
             case StartAt.Resume _ -> StartKind.RESUME;
             case StartAt.Time _ -> StartKind.FIXED;
-            case StartAt.Offsets offsets -> offsets.isOfGroup() ? StartKind.MOVING : StartKind.FIXED;
+            case StartAt.Offsets offsets -> offsets.isOfGroup() ? StartKind.GROUP : StartKind.FIXED;
         };
     }
 

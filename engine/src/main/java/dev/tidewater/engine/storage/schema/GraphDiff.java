@@ -238,12 +238,19 @@ public final class GraphDiff {
                         || (join.tableLookup() != null
                                 && join.tableLookup().sides().table().contains(sender.name())))
                 .flatMap(sender -> Wiring.withUpstream(List.of(sender.name()), after).stream())
-                .flatMap(source -> replacements.earlierReaderFor(source).stream())
-                .filter(source -> !earlier.contains(source))
-                .findFirst()
-                .map(
-                        "would join with a table that lacks all the rows which stage %s has read so far. Read that topic a second time for this join, under another name that you give with named(...)"
-                                ::formatted);
+                .flatMap(source -> replacements
+                        .earlierReaderFor(source)
+                        .filter(reader -> !earlier.contains(reader))
+                        .map(
+                                reader ->
+                                        "would join with a table that lacks all the rows which stage %s has read so far. %s"
+                                                .formatted(
+                                                        reader,
+                                                        replacements.startsAtAGroup(source)
+                                                                ? "Give --start a time or a file in place of the group"
+                                                                : "Read that topic a second time for this join, under another name that you give with named(...)"))
+                        .stream())
+                .findFirst();
     }
 
     /** The rows are the join's state, and nothing would ever change or delete those of a source that is gone. */
@@ -270,20 +277,26 @@ public final class GraphDiff {
                                             ? ", or give --start " + topic + "=resume"
                                             : "");
                 })
-                .or(() -> rowsOfADroppedOperator(stage, isUpgrade));
+                .or(() -> rowsOfAFormerOperator(stage, isUpgrade));
     }
 
-    private Optional<String> rowsOfADroppedOperator(String stage, boolean isUpgrade) {
+    private Optional<String> rowsOfAFormerOperator(String stage, boolean isUpgrade) {
         String starts = Sides.topicsOf(stage, Sides.RIGHT, after).stream()
                 .map(" --start %s=earliest"::formatted)
                 .collect(Collectors.joining("", ", and add", ""));
+        List<String> feeders = Sides.feedersOf(stage, Sides.RIGHT, after);
         return Sides.feedersOf(stage, Sides.RIGHT, before).stream()
                 .flatMap(feeder -> before.stageNamed(feeder).stream())
-                .filter(feeder -> !isKept(feeder.name()) && Wiring.of(feeder).isInternal())
+                .filter(feeder ->
+                        !feeders.contains(feeder.name()) && Wiring.of(feeder).isInternal())
                 .findFirst()
                 .map(feeder ->
-                        "would go on joining with the rows from stage %s, which no longer feeds its table. Give the join a new name, and the sources of its table too%s"
-                                .formatted(feeder.name(), isUpgrade ? starts : ""));
+                        "would go on joining with the rows from stage %s, which no longer feeds its table. Give the join a new name, and %s"
+                                .formatted(
+                                        feeder.name(),
+                                        isKept(feeder.name())
+                                                ? "read the topics of its table a second time, under other names that you give with named(...)"
+                                                : "the sources of its table too" + (isUpgrade ? starts : "")));
     }
 
     private Optional<String> missingConsent(List<String> agreedDrops) {

@@ -6,6 +6,7 @@ import dev.tidewater.api.Stage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The new stages of a graph that take over the topics of dropped ones, and where they may start. */
@@ -39,7 +40,7 @@ public final class Replacements {
             case EARLIEST -> false;
             case FIXED ->
                 keptAfterBoth(old, stage).isPresent() || outputRepeatedBy(stage).isPresent();
-            case MOVING, RESUME -> true;
+            case MOVING, GROUP, RESUME -> true;
         });
     }
 
@@ -65,7 +66,11 @@ public final class Replacements {
 
     /** The stage of the old graph whose records this one passes over: its former self, or one that keeps it from going back. */
     Optional<String> earlierReaderFor(String stage) {
-        return formerSelfOf(stage).or(() -> predecessorOf(stage).filter(_ -> starts.get(stage) == StartKind.FIXED));
+        return formerSelfOf(stage).or(() -> predecessorOf(stage).filter(_ -> starts.get(stage) != StartKind.MOVING));
+    }
+
+    boolean startsAtAGroup(String stage) {
+        return isNew(stage) && starts.get(stage) == StartKind.GROUP;
     }
 
     /** Why a new stage must not start as it was told to, if it must not. */
@@ -108,7 +113,7 @@ public final class Replacements {
                 .or(() -> doubtAbout(stage, old));
     }
 
-    /** Why a new stage must not feed a kept one in the place of another reader of its topic that stays, if it would. */
+    /** Why a new stage must not feed a kept one, or an output of appends, in the place of another reader of its topic that stays, if it would. */
     Optional<String> obstacleToTakingOver(String stage, boolean isUpgrade) {
         Wiring now = Wiring.of(stage, after);
         String byResuming = isUpgrade
@@ -117,18 +122,38 @@ public final class Replacements {
         return after.stageNames().stream()
                 .filter(old ->
                         formerSelfOf(stage).isEmpty() && !isNew(old) && !now.isInternal() && readsTheTopicOf(now, old))
-                .flatMap(old -> job.stages().stream()
-                        .filter(kept -> followsBoth(kept, old, stage) && !affects(old, kept))
-                        .map(kept ->
-                                ("would send stage %1$s records of %2$s that it has had from stage %3$s already. Let stage %3$s go on feeding it"
+                .flatMap(old -> Stream.concat(
+                                job.stages().stream()
+                                        .filter(kept -> followsBoth(kept, old, stage) && !affects(old, kept))
+                                        .map(kept -> "send stage " + kept.name()),
+                                outputsTakenOverBy(stage).map("append to %s the results of"::formatted))
+                        .map(harm ->
+                                ("would %1$s records of %2$s that it has had from stage %3$s already. Let stage %3$s go on feeding it"
                                                 + byResuming)
-                                        .formatted(kept.name(), now.topic(), old)))
+                                        .formatted(harm, now.topic(), old)))
                 .findFirst();
+    }
+
+    /** The outputs of appends that a second reader's topic has led to, and that none of its kept readers leads to any more. */
+    private Stream<String> outputsTakenOverBy(String stage) {
+        Wiring now = Wiring.of(stage, after);
+        return outputsReplayedTo(
+                        stage, source -> isNew(source) && candidatesFor(source).isEmpty())
+                .filter(output -> hasLedTo(now.topic(), output))
+                .filter(output -> after.stageNames().stream()
+                        .noneMatch(old -> !isNew(old) && readsTheTopicOf(now, old) && leadsTo(old, output)));
+    }
+
+    private boolean leadsTo(String source, String output) {
+        return job.stages().stream()
+                .filter(writer -> writer.name().equals(source) || affects(source, writer))
+                .flatMap(writer -> writer.outputs().stream())
+                .anyMatch(written -> written.topic().equals(output));
     }
 
     /** To go back might repeat results, and not to might leave some out. */
     private Optional<String> doubtAbout(String stage, String old) {
-        return outputsReplayedTo(stage)
+        return outputsReplayedTo(stage, this::goesBack)
                 .findFirst()
                 .filter(_ -> !lineage.isComplete() && predecessorOf(stage).isEmpty())
                 .map(output ->
@@ -139,9 +164,13 @@ public final class Replacements {
     /** An output that would get the results of some records a second time. */
     private Optional<String> outputRepeatedBy(String stage) {
         String topic = Wiring.of(stage, after).topic();
-        return outputsReplayedTo(stage)
-                .filter(output -> isTheOnlyInput(topic) || lineage.links().contains(new Lineage.Link(topic, output)))
+        return outputsReplayedTo(stage, this::goesBack)
+                .filter(output -> hasLedTo(topic, output))
                 .findFirst();
+    }
+
+    private boolean hasLedTo(String topic, String output) {
+        return isTheOnlyInput(topic) || lineage.links().contains(new Lineage.Link(topic, output));
     }
 
     private boolean isTheOnlyInput(String topic) {
@@ -154,25 +183,30 @@ public final class Replacements {
      * The outputs that the job writes already, and to which a stage would append if it read records again. Reading one side of a join
      * again only fills that side, and an upsert takes the place of the one before it.
      */
-    private Stream<String> outputsReplayedTo(String stage) {
+    private Stream<String> outputsReplayedTo(String stage, Predicate<String> readsAgain) {
         return job.stages().stream()
-                .filter(writer -> sourcesReplayedTo(writer).contains(stage))
+                .filter(writer -> sourcesReplayedTo(writer, readsAgain).contains(stage))
                 .flatMap(writer -> writer.outputs().stream())
                 .filter(output -> output.kind() == Output.Kind.APPENDS)
                 .map(Output::topic)
                 .filter(runningOutputs::contains);
     }
 
-    /** The sources of a stage's events, if each is asked to go back over a dropped stage's records. Otherwise there are none. */
-    private List<String> sourcesReplayedTo(Stage<?, ?> stage) {
+    /** Whether a stage is asked to go back over a dropped stage's records. */
+    private boolean goesBack(String stage) {
+        StartKind start = starts.get(stage);
+        return (start == StartKind.EARLIEST || start == StartKind.FIXED)
+                && !candidatesFor(stage).isEmpty();
+    }
+
+    /** The sources of a stage's events, if each of them reads records again. Otherwise there are none. */
+    private List<String> sourcesReplayedTo(Stage<?, ?> stage, Predicate<String> readsAgain) {
         if (!stage.isInternal()) {
-            StartKind start = starts.get(stage.name());
-            boolean goesBack = start == StartKind.EARLIEST || start == StartKind.FIXED;
-            return goesBack && !candidatesFor(stage.name()).isEmpty() ? List.of(stage.name()) : List.of();
+            return readsAgain.test(stage.name()) ? List.of(stage.name()) : List.of();
         }
         List<List<String>> bySender = job.sendersTo(stage).stream()
                 .filter(sender -> !stage.takesOnlyRowsFrom(sender))
-                .map(this::sourcesReplayedTo)
+                .map(sender -> sourcesReplayedTo(sender, readsAgain))
                 .toList();
         return bySender.contains(List.of())
                 ? List.of()

@@ -8,8 +8,11 @@ public enum StartKind {
     /** A time or a file of offsets, which may ask for some of the topic again. */
     FIXED,
 
-    /** The topic's end or a group's offsets. It is looked up while the dropped stage still reads on, and asks for nothing again. */
+    /** The topic's end. It is looked up while the dropped stage still reads on, and asks for nothing again. */
     MOVING,
+
+    /** A group's offsets. They move as the end does, but may lie far before it. */
+    GROUP,
 
     /** Exactly where the dropped stage stops. */
     RESUME

@@ -192,6 +192,50 @@ class GraphDiffTest {
                 .hasValueSatisfying(why -> assertThat(why).endsWith("Let stage in go on feeding it"));
     }
 
+    @Test
+    void norAnOutputOfAppends() {
+        Job running = job(pipeline -> pipeline.from(reading("in")));
+        Output<String, String> fresh = Output.appends("fresh", Codecs.STRING, Codecs.STRING);
+        Output<String, String> upserts = Output.upserts("out", Codecs.STRING, Codecs.STRING);
+
+        assertThat(obstacle(running, relay("in", fresh).then(relay("again", OUT))))
+                .contains("its stage again would append to out", "--drop in --start in=resume");
+        assertThat(obstacle(
+                        running,
+                        relay("new", fresh).then(relay("again", OUT)),
+                        Map.of("new", StartKind.RESUME, "again", StartKind.RESUME)))
+                .isEmpty();
+        assertThat(List.of(
+                        relay("in", OUT).then(relay("again", OUT)),
+                        relay("in", OUT).then(relay("again", fresh)),
+                        relay("in", fresh).then(relay("again", upserts))))
+                .allSatisfy(next -> assertThat(obstacle(running, next)).isEmpty());
+    }
+
+    @Test
+    void aReaderThatStaysDoesNotKeepAnotherFromBeingReplaced() {
+        Job stays = relay("in", Output.appends("old", Codecs.STRING, Codecs.STRING));
+
+        assertThat(obstacle(
+                        stays.then(relay("one", OUT)), stays.then(relay("two", OUT)), Map.of("two", StartKind.MOVING)))
+                .isEmpty();
+    }
+
+    private static Job relay(String stage, Output<String, String> output) {
+        return reading("in").named(stage).writing(output).process((_, _, _) -> {});
+    }
+
+    @Test
+    void aNewJoinIsRefusedATableThatCannotGoBackToItsGroup() {
+        Job running = joining("priced", reading("rows"));
+        Job next = joining("renamed", reading("rows").named("new"));
+
+        assertThat(obstacle(running, next, Map.of("new", StartKind.GROUP)))
+                .contains("lacks all the rows", "a time or a file in place of the group");
+        assertThat(obstacle(running, next, Map.of("new", StartKind.FIXED))).isEmpty();
+        assertThat(obstacle(running, next, Map.of("new", StartKind.MOVING))).isEmpty();
+    }
+
     private static Flow<String, String> lastOf(Flow<String, String> flow) {
         return flow.keyBy(value -> value, Codecs.STRING, Codecs.STRING).process("last", (_, _, _, _) -> {});
     }
@@ -260,6 +304,32 @@ class GraphDiffTest {
                 .contains("the rows from stage counts", "Give the join a new name", "--start rows=earliest");
         assertThat(obstacle(running, joiningCounts("renamed", "again", "others"), Map.of("again", StartKind.EARLIEST)))
                 .isEmpty();
+    }
+
+    @Test
+    void norThoseOfAnOperatorThatStaysForAnotherUse() {
+        Job running = joiningCounts("priced", "rows", "counts");
+        BiFunction<String, String, Job> bypassing = (join, table) -> job(pipeline -> {
+            Flow<String, String> rows = pipeline.from(reading("rows"));
+            rows.keyBy(value -> value, Codecs.STRING, Codecs.STRING)
+                    .reduce("counts", String::concat)
+                    .to(Output.upserts("old", Codecs.STRING, Codecs.STRING));
+            return joined(
+                    join,
+                    pipeline.from(reading("in")),
+                    table.equals("rows")
+                            ? rows.byKey().asTable()
+                            : pipeline.table(reading("rows").named(table)));
+        });
+        Job next = bypassing.apply("priced", "rows");
+
+        assertThat(obstacle(running, next)).contains("the rows from stage counts", "a second time");
+        assertThat(GraphDiff.obstacleToImport(
+                        next, List.of("in", "rows", "counts", "priced"), List.of(JobSchema.of(running, List.of()))))
+                .hasValueSatisfying(why -> assertThat(why).contains("the rows from stage counts"));
+        assertThat(obstacle(running, bypassing.apply("renamed", "again"), Map.of()))
+                .isEmpty();
+        assertThat(obstacle(running, running)).isEmpty();
     }
 
     private static Job joiningCounts(String join, String source, String counter) {
