@@ -157,7 +157,6 @@ final class LedgerSimulation extends Simulation {
         fences = new FenceChecker(world.coverage(), ownership);
         reads = new ReadChecker(oracle, ownership::mayShow);
         progress = new ProgressChecker(world, scenario, cluster, operator::status);
-        progress.knowOf(senders.strays());
         health = new HealthChecker(world, scenario, cluster, ownership, operator::status);
         twins = new TwinChecker(world.timeline(), cluster, ownership);
         readers = new Readers(world, cluster, senders, reads);

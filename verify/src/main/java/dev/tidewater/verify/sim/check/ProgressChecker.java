@@ -7,7 +7,6 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.problem.OutputProblem;
-import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
 /** P5: when faults stop, everything catches up, every move ends and all garbage is collected, with no operator. */
@@ -39,8 +37,6 @@ public final class ProgressChecker {
     private final Cluster cluster;
     private final Supplier<Optional<JobStatus>> status;
     private final long cacheBytes;
-    private final long copyBytesPerSecond;
-    private BiPredicate<JobStatus, Problem> isDeserved = (_, _) -> false;
 
     /** @param status the latest that an operator has seen */
     public ProgressChecker(World world, Scenario scenario, Cluster cluster, Supplier<Optional<JobStatus>> status) {
@@ -48,12 +44,6 @@ public final class ProgressChecker {
         this.cluster = cluster;
         this.status = status;
         this.cacheBytes = scenario.settings().cacheBytes();
-        this.copyBytesPerSecond = scenario.settings().transferBytesPerSecond();
-    }
-
-    /** A job at rest may then still report misplaced input, as it must for ten minutes, if the workload has given cause. */
-    public void knowOf(StrayShares strays) {
-        isDeserved = strays::explain;
     }
 
     /** Lets time pass until nothing is in the way of a goal. */
@@ -66,9 +56,7 @@ public final class ProgressChecker {
     /** As {@link #await}, for a job that has work to do. The minute may go on slow work, but not on none. */
     public void awaitWithoutStalls(String goal, Supplier<Optional<String>> obstacle) {
         Timeline timeline = patience.world().timeline();
-        // Working sets and spans come before any file lands, and a low fixed rate can make that take longer than a
-        // stall.
-        Headway headway = new Headway(copyBytesPerSecond * (LONGEST_STALL_NANOS / Timeline.SECONDS) * 2 / 3);
+        Headway headway = new Headway();
         long[] movedNanos = {timeline.now()};
         await(goal, () -> {
             if (status.get().map(Headway.Sample::of).map(headway::advancesWith).orElse(false)
@@ -114,8 +102,7 @@ public final class ProgressChecker {
                 != (long) job.partitions() * Keys.HASH_LIMIT) {
             return Optional.of("the ranges do not cover the input");
         }
-        if (active == job.wantedWorkers()
-                && !job.problems().stream().allMatch(problem -> isDeserved.test(job, problem))) {
+        if (active == job.wantedWorkers() && !job.problems().isEmpty()) {
             return Optional.of("the job reports a problem");
         }
         PartitionIds ids = PartitionIds.consecutive(List.of(job.partitions()));

@@ -4,7 +4,6 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.verify.sim.check.StrayShares;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.jobs.Ledger;
 import dev.tidewater.verify.sim.jobs.LedgerEvent;
@@ -36,7 +35,6 @@ public final class LedgerSenders {
     private final Scenario scenario;
     private final SimKafka kafka;
     private final LedgerOracle oracle;
-    private final StrayShares strays = new StrayShares();
     private final List<History> keys = new ArrayList<>();
     private int sent;
     private int hottest;
@@ -66,10 +64,6 @@ public final class LedgerSenders {
                 return List.of(earlier, key);
             }
         }
-    }
-
-    public StrayShares strays() {
-        return strays;
     }
 
     public void start() {
@@ -202,7 +196,6 @@ public final class LedgerSenders {
         if (scenario.partitions() > 1 && dice.chance(0.3)) {
             int wrong = (partition + 1) % scenario.partitions();
             oracle.reject(new Place(wrong, produce(wrong, good)), good);
-            strays.onStray(wrong);
             return;
         }
         if (dice.chance(0.005)) {
