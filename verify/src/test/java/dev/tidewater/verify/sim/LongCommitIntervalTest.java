@@ -30,7 +30,10 @@ class LongCommitIntervalTest extends StagedJob {
             world.timeline().runFor(Timeline.SECONDS);
         }
         await("the answers", () -> answers.size() == READS);
-        assertThat(operator.status().orElseThrow().problems()).isEmpty();
+        // Events wait for longer than latency-objective, which status must say. None may wait for two intervals.
+        assertThat(operator.status().orElseThrow().problems())
+                .allMatch(problem ->
+                        problem.text().matches("w\\d+ is behind: events of \\S+ have waited for over (5|10) s, .*"));
         assertThat(answers).anyMatch(Result.Ok.class::isInstance);
 
         assertThat(answers).filteredOn(Result.Failed.class::isInstance).isEmpty();

@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.adapters.runtime.Continuations;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
@@ -80,6 +81,14 @@ class SimulationTest {
     void aSlowCopyStallsNoRange() {
         assertThat(Campaign.run(SimulatedJob.CALM_COPIES, 1, 60, CORES, _ -> {}).failures())
                 .isEmpty();
+    }
+
+    @Test
+    void aCopyOfAFewKilobytesASecondLandsSomethingInHalfAMinute() {
+        Campaign campaign = Campaign.run(SimulatedJob.CALM_COPIES, 241, 1, CORES, _ -> {});
+
+        KnownBug.expectFailure(
+                "BX3", "nothing moves", () -> assertThat(campaign.failures()).isEmpty());
     }
 
     @Test
