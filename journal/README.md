@@ -682,5 +682,14 @@ One page for each bug: how it showed, its cause, its fix and its test. Rank 1 is
 - [TX5](bugs/bug-TX5-rows-that-are-sent-again.md). Sending a broadcast table's rows again stopped a job
 - [TX6](bugs/bug-TX6-a-slow-sender-of-transactions.md). A slow clock was never learnt from a sender of transactions
 - [WV4](bugs/bug-WV4-quadratic-join-after-a-growth.md). After a growth, `joinAsOf` took quadratic time for a key with many late records
+- [CX6](bugs/bug-CX6-rebalance-onto-a-stopping-worker.md). `rebalance` and `split` planned over workers that had had SIGTERM
+- [GX5](bugs/bug-GX5-second-reader-repeats-an-output.md). A second reader could append its topic's whole history to an output again
+- [GX6](bugs/bug-GX6-group-start-leaves-a-table-short.md). A start at a group's offsets could leave a new join's table short
+- [LX1](bugs/bug-LX1-delimited-messages.md). Nothing was checked inside a Protobuf message that is written as a group
+- [OX9](bugs/bug-OX9-join-keeps-a-bypassed-operators-rows.md). A kept join went on with the rows of an operator that no longer fed it
+- [OY1](bugs/bug-OY1-import-gains-a-join.md). An import let a kept stage gain a join with an empty table
+- [PE1](bugs/bug-PE1-status-from-a-replaced-leader.md). A leader that was paused and replaced answered with an old plan
+- [TX7](bugs/bug-TX7-an-older-id-stands-in.md). A broadcast row with an older schema id stood in for a compacted one
+- [TY1](bugs/bug-TY1-part-of-an-error-taken-for-the-whole.md). In a short backlog, a part of a clock's error was taken for the whole
 
 **Open** bugs are listed in [the known issues](../README.md#known-issues).

@@ -1,6 +1,6 @@
 # BX3. The simulator's progress check objected to two right runs, and took falling bytes for progress
 
-**Fixed.** A bug of the tests.
+**Open.** With a copy rate of a few kB/s, a move can land nothing for over 30 s, which fails the simulator's check of progress although no event waits. That check also objects to a true report of misplaced input. No answer is wrong.
 
 ## How it showed
 Seed 241 of `CALM_COPIES` on 304bd8cc0 and seed 92052 of `LEDGER` on 3c65c5910 both failed with "nothing moves".
@@ -12,14 +12,12 @@ Seed 241 of `CALM_COPIES` on 304bd8cc0 and seed 92052 of `LEDGER` on 3c65c5910 b
   it must when over a third of its input is misplaced. The checker allowed no problem at rest.
 - The checker also took any change of the landed bytes for progress, so a copy that kept starting again would have passed.
 
-## Fix
-- `Headway` counts landed bytes only above their highest in the plan. This is stricter.
-- Under a fixed rate it also counts a worker that has received two thirds of what that rate allows in 30 s, while no event waits. The limit of 60 s for the whole wait is unchanged.
-  This alone would not notice a copy that is busy with useless bytes for under a minute, so BX2's tests count such requests directly.
-- `StrayShares` lets a job at rest report that a third of a worker's input is misplaced only if some partition was sent 20 strays, and that worker has rejected at least 20 records and over a third of its own.
-  The worker's counter includes other kinds of dead letter.
+## What was tried
+`Headway` now counts landed bytes only above their highest in the plan, which is stricter.
 
-**Cost.** None, since the product is unchanged.
+We also counted any bytes that a worker received at its fixed rate, and allowed the report if the workload had sent enough strays. Both seeds then passed.
+A second reader showed that the first would pass a copy of useless bytes, such as BX2's, and the second a false report. So both were undone.
+Left to try: count only first-time bytes for living epochs, and only each worker's own strays.
 
 ## Test
-`HeadwayTest`. Seed 241 passes, and so does seed 92052 on 3c65c5910 with only `StrayShares` added.
+`HeadwayTest` covers the stricter rule. `SimulationTest.aCopyOfAFewKilobytesASecondLandsSomethingInHalfAMinute` runs seed 241, and is expected to fail. Seed 92052 has other dice by now, and passes.

@@ -17,6 +17,7 @@ The ledger's oracle knows one partition for each key. So after the growth it che
 ## Checks that were wrong
 - `OUTPUTS` seed 339 reported a result as published twice. The operator had agreed to two repeats, and this was the last but one that Kafka had kept. The checker also counted a later one that an unclean election had lost. It no longer does, and the number of repeats is bounded as before.
 - `CALM_COPIES` seed 47 reported that nothing moved while 27 kB landed at 3 kB/s. Landing now counts as progress, but only while no event waits. The limit of a minute stays.
+- `LongCommitIntervalTest` wanted no problem in one status of a job whose events wait 10 s against an objective of 5. PR114 requires that report, so it had passed by the chance of its moment. It now allows only that report, for a wait of under two intervals.
 - `GrownOutputTest` gave the leader six polls to find a growth, and all six drew the broker that was behind. That was [a bug](bug-CX1-one-broker-hides-a-grown-output.md) after all, and the test now allows one poll.
 
 ## Checks that a second reader found too narrow

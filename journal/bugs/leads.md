@@ -36,3 +36,11 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - Four runs with an outage of a broker had 1 to 11 events that saw a later broadcast row. The test's sender had probably been blocked after it noted the time.
 - Under a read quota, a backlog of 60 kB records in six partitions caused 2.7 times its size in traffic, and 2.5 times before the fix of RC3. Records of 6 kB caused 1.1 times. Each ran once, with no wrong answer. `BrokerReads.add` takes the last read's fetch size, whatever this read may keep.
 - A blocked range may keep both of a worker's loans for backlogs.
+- A plain `join` with sound clocks and transactional senders stopped once with `join-order`, under moves and kills on an overloaded machine. The cause may be the fix of JX3, or a starved sender.
+- After the fix of TY1 its script still had 22 of 2,708 events miss a change, against 0 and 8 on 304bd8cc0. They are probably BV6a's.
+- With `linger.ms=1000` and a crash, a checker counted 4 results that went back to an earlier row, and 2 on 304bd8cc0. That was not traced.
+- After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
+- A `reset-input` that rewinds over processed records leaves `sentAfterMillis` too late, which may raise a needless question or give a later row.
+- An import may connect exported stages whose watermarks differ, and is not checked for a second reader that takes over an output.
+- A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
+- `journal-lost-with-worker` once suggested `--go-back` for a worker that was still running.

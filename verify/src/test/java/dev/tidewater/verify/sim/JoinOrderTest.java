@@ -198,6 +198,23 @@ class JoinOrderTest extends StagedJoin {
     }
 
     @Test
+    void soItDoesInAJobFromASavepointWhichKnowsOfNoConfirmedEnd() {
+        produce(ROWS, 2, 0);
+        pass(5);
+        produce(INPUT, 0, 86_400_000);
+        pass(1);
+        cluster.startFrom(
+                new Origin(saveAndLoseTheJob(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
+                        .allowingRepeats());
+        produce(INPUT, 0, 86_400_000);
+        cluster.machines().forEach(cluster::boot);
+        rescaleToOne();
+        pass(30);
+
+        assertHealthyWith(2L, 2L);
+    }
+
+    @Test
     void byStampsEventsFindTheirsAmongTheVersionsOfAHotRow() {
         order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
         for (int row = 1; row <= 20_000; row++) {

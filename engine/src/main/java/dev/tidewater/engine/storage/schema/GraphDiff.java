@@ -142,6 +142,12 @@ public final class GraphDiff {
         GraphDiff diff =
                 new GraphDiff(new JobSchema(withDropped, List.of(), true), List.of(), Lineage.UNKNOWN, job, Map.of());
         return diff.firstOf(diff::missingRows)
+                .or(
+                        () -> diff.firstOf(stage ->
+                                        diff.isKept(stage.name()) ? diff.gainedJoin(stage.name()) : Optional.empty())
+                                .map(
+                                        why -> why
+                                                + ". If you have put the join's rows into the files yourself, take their \"writers\" out"))
                 .or(() -> diff.firstOf(stage -> diff.replacements.obstacleToTakingOver(stage.name(), false)))
                 .or(
                         () -> diff.firstOf(stage -> diff.isKept(stage.name())

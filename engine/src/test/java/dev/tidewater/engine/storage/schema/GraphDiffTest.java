@@ -253,6 +253,12 @@ class GraphDiffTest {
                 pipeline.table(reading("rows").named("again"))));
 
         assertThat(obstacle(byHand, next)).contains("its stage priced would gain a join");
+        List<String> imported = List.of("in", "rows", "priced");
+        assertThat(GraphDiff.obstacleToImport(next, imported, List.of(JobSchema.of(byHand, List.of()))))
+                .hasValueSatisfying(why -> assertThat(why).contains("would gain a join"));
+        assertThat(GraphDiff.obstacleToImport(next, imported, List.of(JobSchema.of(next, List.of()))))
+                .isEmpty();
+        assertThat(GraphDiff.obstacleToImport(next, imported, List.of())).isEmpty();
         assertThat(obstacle(byHand, asAdvised, Map.of("again", StartKind.EARLIEST)))
                 .isEmpty();
     }
