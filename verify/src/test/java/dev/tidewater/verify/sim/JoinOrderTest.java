@@ -215,6 +215,21 @@ class JoinOrderTest extends StagedJoin {
     }
 
     @Test
+    void soItDoesIfTheNewOwnersClockIsBeforeTheConfirmedEnd() {
+        produce(ROWS, 2, 0);
+        pass(5);
+        produce(INPUT, 0, 86_400_000);
+        pass(1);
+        worker().kill();
+        produce(INPUT, 0, 86_400_000);
+        cluster.boot(worker());
+        worker().loop().setWallSkewMillis(-60_000);
+        pass(30);
+
+        assertHealthyWith(2L, 2L);
+    }
+
+    @Test
     void byStampsEventsFindTheirsAmongTheVersionsOfAHotRow() {
         order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
         for (int row = 1; row <= 20_000; row++) {
