@@ -288,6 +288,37 @@ These were then made by hand, on the same build and on cores of their own.
 
 The same tester read the last changes to `ScopeFinder`, `Restarts` and the collection of scatter notes, and found no fault. No test would notice if a note were deleted before the control log had confirmed it.
 
+## The runs of `304bd8cc0`
+| run | verdict |
+| --- | --- |
+| `check.sh 841001 30 changes` | **Failed** PR52 and PR53, which is [PE1](../bugs/bug-PE1-status-from-a-replaced-leader.md). |
+| `check.sh 841002 0 dead-machines` | Passed. |
+| Twelve changes of the graph under faults, and a storm with ten extreme settings | Passed. |
+| Unclean elections of an output and of the journal, and a growth while all workers were paused | **Blocked**, since the tester's scripts did not follow the advice. On a later build another tester followed it, and all three jobs ended healthy and right. |
+| `demo` on two cores | Right answers, but its grow added **508 ms** to p99. |
+
+After a full restart one of four ranges changed its worker, which was not traced. PR14, PR18, PR45, PR51, N27 and N51 were not checked.
+
+## The runs of `fb10c154e`
+The product has changed since only by the fix of OY1. **These runs shared their cores by our mistake**: two sets of them and the whole test suite ran at once. None showed a lost, repeated or wrong result.
+The seeds from 8042 on are those of `release-checks.sh 80`, and three higher than in the checks of 0.2.
+
+| run | verdict |
+| --- | --- |
+| `check.sh 851001 60`, with `RATE=300 SHRINK=4` | Passed. Its p99 was 4.3 s in the grow, so it says nothing for PR8. |
+| 8001, `shop-operations` | **Failed** P5: 293,829 outputs had not come after 120 s. Other work had 64% of its cores meanwhile. |
+| 8004, `metering-operations` | **Failed** P5: 328 meters lacked results after 120 s. Other work had 51% of its cores. |
+| 8008, `changes` | Passed. A second run was stopped for lack of time. |
+| 8042, `trials-of-remedies` | **Failed** PR16 and PR41 after `backlog`, while `status` said that workers were denied the processor. It also failed PR26, as in E5. A second run got past `backlog`, and was stopped for lack of time. |
+| 8043, `coming-home,slow-machines` | Passed twice. |
+| 8044, `small-disks,store-outage` | **Failed** PR16 and PR41 after `small-disks`, with the same status. A second run got past that, and was stopped. |
+| 8045, `dead-machines,shared-files` | Passed. A second run was stopped. |
+| 8053, 8054 and 8056 | Stopped for lack of time, with no verdict. 8055 was not run. |
+| The 58 scripts of the outside test of d85756c7 | None showed its bug. Those of BK3, KN1, KN2, KN3, KN5 and KN11 give no verdict, since the job now refuses or asks. |
+| The README's two commands, from a fresh clone | The demo passed. Of 2,737 tests one **failed**, since the README did not list BX3 yet. |
+
+A first attempt at all these ran nothing, since a test did not compile.
+
 ## A hundred workers
 `tidewater chaos --seed 10401 --min-workers 60 --max-workers 100 --partitions 128 --duration 100s --patience 4m` ran once, on `d67a7433`, with 101 worker processes on 18 cores. It **passed**, with 178,675 events and every answer checked.
 It had 17 faults, 15 of them during a move, among them the death of a third of the workers and a pause of all. Nine rescales took effect, and the job caught up 46 s after the storm. Many orders timed out, and its state was small, so this says nothing of latency.
