@@ -319,6 +319,8 @@ The seeds from 8042 on are those of `release-checks.sh 80`, and three higher tha
 
 A first attempt at all these ran nothing, since a test did not compile.
 
+Seven release checks were then run once more. On cores of their own, 8042, 8044, 8053, 8054, 8055, 8056 passed. 8004 **failed**. 8001 was not run again. `verify/rolling-upgrade.sh` from d85756c7 at level 1 passed on the final code.
+
 ## A hundred workers
 `tidewater chaos --seed 10401 --min-workers 60 --max-workers 100 --partitions 128 --duration 100s --patience 4m` ran once, on `d67a7433`, with 101 worker processes on 18 cores. It **passed**, with 178,675 events and every answer checked.
 It had 17 faults, 15 of them during a move, among them the death of a third of the workers and a pause of all. Nine rescales took effect, and the job caught up 46 s after the storm. Many orders timed out, and its state was small, so this says nothing of latency.
