@@ -319,7 +319,7 @@ The seeds from 8042 on are those of `release-checks.sh 80`, and three higher tha
 
 A first attempt at all these ran nothing, since a test did not compile.
 
-Seven release checks were then run once more. On cores of their own, 8042, 8044, 8053, 8054, 8055, 8056 passed. 8004 **failed**. 8001 was not run again. `verify/rolling-upgrade.sh` from d85756c7 at level 1 passed on the final code.
+Seven release checks were then run once more. On cores of their own, 8042, 8044, 8053, 8054, 8055, 8056 passed. 8004 **failed**. 8004 broke P15 behind a slow follower, probably as in RC1. It also broke P14, which is new and untraced: status said healthy while a partition had given no result for 42 s. Its answers were right. 8001 was not run again. `verify/rolling-upgrade.sh` from d85756c7 at level 1 passed on the final code.
 
 ## A hundred workers
 `tidewater chaos --seed 10401 --min-workers 60 --max-workers 100 --partitions 128 --duration 100s --patience 4m` ran once, on `d67a7433`, with 101 worker processes on 18 cores. It **passed**, with 178,675 events and every answer checked.
