@@ -131,3 +131,12 @@ Old and new ran in turn on 32 quiet cores, each time with a new seed. Every answ
 | steady p99 | 42, 41, 41 | 42, 41, 42 |
 
 New owners carried their shares after 0.2 to 0.4 s, against 2.5 to 3.1. The third new run had 192 broker bytes an event and the others 160, which we did not trace.
+
+## d85756c7 against fb10c154e
+The method is the same, and every answer was right. The ranges overlap, so three runs neither show nor rule out a small cost.
+
+| ms | d85756c7 | fb10c154e |
+| --- | --- | --- |
+| added to p99 by a grow | 30, 18, 23 | 32, 33, 19 |
+| by a shrink | 84, 55, 58 | 69, 78, 63 |
+| steady p99 | 42, 42, 40 | 42, 41, 42 |
