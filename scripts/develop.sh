@@ -14,6 +14,8 @@ build_strictly() {
 }
 
 lint() {
+  "$home/scripts/index-journal" | cmp -s - "$home/journal/INDEX.md" || fail "journal/INDEX.md is out of date; run './tidewater format'."
+  if [ -e "$home/.git" ] && git -C "$home" grep -nIE '^(<{7}|>{7}) ' >&2; then fail "those lines are left from a merge."; fi
   locked build_strictly
   if command -v shellcheck >/dev/null; then
     (cd "$home" && shellcheck -x tidewater .ci/run scripts/* promises/*.sh verify/*.sh ./*/src/test/resources/*/make.sh)
@@ -41,10 +43,13 @@ develop() {
   case $1 in
     lint) lint ;;
     test) run_tests "${@:2}" ;;
-    format) maven -q spotless:apply "${@:2}" ;;
+    format)
+      "$home/scripts/index-journal" >"$home/journal/INDEX.md"
+      maven -q spotless:apply "${@:2}"
+      ;;
     record-formats)
       maven -q -pl engine -am test -Dtest=GoldenRecordsTest -Dsurefire.failIfNoSpecifiedTests=false \
-        -Dtidewater.record-formats="$home/engine/src/test/resources/formats"
+        -Dtidewater.record-formats=true
       ;;
     maven) maven "${@:2}" ;;
   esac

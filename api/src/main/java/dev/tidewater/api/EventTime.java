@@ -27,7 +27,7 @@ public final class EventTime<V> {
     public static final long NO_TIMESTAMP = -1;
 
     private static final long MAX_MILLIS = 1L << 62;
-    private static final Duration MOST_ALLOWED_LATENESS = Duration.ofDays(36_500);
+    private static final Duration MAX_ALLOWED_LATENESS = Duration.ofDays(36_500);
 
     private final @Nullable ToLongFunction<V> timestamp;
     private final Duration lateness;
@@ -113,7 +113,7 @@ public final class EventTime<V> {
      * A window {@code withUpdates()} then corrects its result, and {@code joinAsOf} gives the event the row of its time.
      */
     public EventTime<V> allowingLateness(Duration limit) {
-        if (limit.isNegative() || limit.compareTo(MOST_ALLOWED_LATENESS) > 0) {
+        if (limit.isNegative() || limit.compareTo(MAX_ALLOWED_LATENESS) > 0) {
             throw new IllegalArgumentException(
                     "allowingLateness(...) needs from nothing to a hundred years, not " + limit);
         }

@@ -13,7 +13,7 @@ import javax.crypto.spec.GCMParameterSpec;
 
 /** One direction of a call, as frames of AES-GCM. Each has its length in front, and its number as its nonce, so a key serves one stream. */
 final class Frames {
-    static final int MOST_BYTES = 16 << 10;
+    static final int MAX_BYTES = 16 << 10;
 
     private static final int TAG_BYTES = 16;
     private static final int NONCE_BYTES = 12;
@@ -54,8 +54,8 @@ final class Frames {
 
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
-            for (int done = 0; done < length; done += MOST_BYTES) {
-                byte[] frame = frames.next(bytes, offset + done, Math.min(MOST_BYTES, length - done));
+            for (int done = 0; done < length; done += MAX_BYTES) {
+                byte[] frame = frames.next(bytes, offset + done, Math.min(MAX_BYTES, length - done));
                 wire.writeShort(frame.length);
                 wire.write(frame);
             }

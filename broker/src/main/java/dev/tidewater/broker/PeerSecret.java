@@ -30,7 +30,7 @@ final class PeerSecret {
     record Streams(DataInputStream in, DataOutputStream out) {}
 
     private static final String MAC = "HmacSHA256";
-    private static final int LEAST_BYTES = 16;
+    private static final int MIN_BYTES = 16;
     private static final int NONCE_BYTES = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -43,9 +43,9 @@ final class PeerSecret {
     static PeerSecret readFrom(Path file) throws IOException {
         byte[] bytes =
                 Files.readString(file, StandardCharsets.ISO_8859_1).strip().getBytes(StandardCharsets.ISO_8859_1);
-        if (bytes.length < LEAST_BYTES) {
+        if (bytes.length < MIN_BYTES) {
             throw new IllegalArgumentException(
-                    file + " is too short for a secret; put at least " + LEAST_BYTES + " random characters in it");
+                    file + " is too short for a secret; put at least " + MIN_BYTES + " random characters in it");
         }
         return new PeerSecret(Optional.of(new SecretKeySpec(bytes, MAC)));
     }
@@ -93,7 +93,7 @@ final class PeerSecret {
         return new Streams(
                 new DataInputStream(new Frames.In(in, keyOf(otherRole, other, own))),
                 new DataOutputStream(
-                        new BufferedOutputStream(new Frames.Out(out, keyOf(ownRole, own, other)), Frames.MOST_BYTES)));
+                        new BufferedOutputStream(new Frames.Out(out, keyOf(ownRole, own, other)), Frames.MAX_BYTES)));
     }
 
     /** For one direction of one call, so that nothing can be replayed or sent back. */

@@ -10,7 +10,7 @@ import org.apache.avro.io.DecoderFactory;
  * told, so a record of a few bytes could otherwise exhaust the heap or the stack of each worker that took it up in turn.
  */
 final class AvroBounds {
-    private static final int MOST_DEPTH = 200;
+    private static final int MAX_DEPTH = 200;
     /** Nulls and empty records take no bytes, so a value may have somewhat more items than that. */
     private static final int SPARE_ITEMS = 1 << 16;
 
@@ -37,8 +37,8 @@ final class AvroBounds {
     }
 
     private void walk(Schema schema, int depth) throws IOException {
-        if (depth > MOST_DEPTH) {
-            throw new IOException("it is nested more than " + MOST_DEPTH + " deep");
+        if (depth > MAX_DEPTH) {
+            throw new IOException("it is nested more than " + MAX_DEPTH + " deep");
         }
         heap.charge(heapBytesOf(schema.getType()));
         switch (schema.getType()) {

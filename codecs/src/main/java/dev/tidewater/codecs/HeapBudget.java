@@ -12,7 +12,7 @@ final class HeapBudget {
     static final int TEXT_BYTES = 48;
     static final int OBJECT_BYTES = 96;
 
-    private static final long MOST_BYTES = 256L << 20;
+    private static final long MAX_BYTES = 256L << 20;
 
     private final long limit;
     private long charged;
@@ -22,7 +22,7 @@ final class HeapBudget {
     }
 
     static HeapBudget ofAnInput() {
-        return new HeapBudget(MOST_BYTES);
+        return new HeapBudget(MAX_BYTES);
     }
 
     /** What the job has stored, it has also held. */
@@ -37,7 +37,7 @@ final class HeapBudget {
     void charge(long bytes) throws IOException {
         charged += bytes;
         if (charged > limit) {
-            throw new IOException("it has so many values that they would take over " + (MOST_BYTES >> 20)
+            throw new IOException("it has so many values that they would take over " + (MAX_BYTES >> 20)
                     + " MiB of heap; send them in several records");
         }
     }

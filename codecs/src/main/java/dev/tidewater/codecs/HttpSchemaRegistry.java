@@ -27,12 +27,12 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     private static final int NO_SUCH_VERSION = 40402;
     private static final int NO_SUCH_SCHEMA = 40403;
     private static final int THREADS = 4;
-    private static final int MOST_WAITING = 1024;
+    private static final int MAX_WAITING = 1024;
     private static final int DEEPEST_REFERENCE = 64;
 
     private final RegistryRequests requests;
     private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
-            THREADS, THREADS, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(MOST_WAITING), task -> {
+            THREADS, THREADS, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(MAX_WAITING), task -> {
                 Thread thread = new Thread(task, "schema-registry");
                 thread.setDaemon(true);
                 return thread;

@@ -40,10 +40,10 @@ final class JsonDates extends DelegatingDeserializer {
             "javax.xml.datatype.XMLGregorianCalendar");
 
     /** In milliseconds this is April 1970, and in seconds the year 2286. */
-    private static final BigInteger LEAST_MILLIS = BigInteger.valueOf(10_000_000_000L);
+    private static final BigInteger MIN_MILLIS = BigInteger.valueOf(10_000_000_000L);
 
     /** In milliseconds this is past the year 9999, and in microseconds 1978. */
-    private static final BigInteger MOST_MILLIS = BigInteger.valueOf(260_000_000_000_000L);
+    private static final BigInteger MAX_MILLIS = BigInteger.valueOf(260_000_000_000_000L);
 
     private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,30}");
 
@@ -80,7 +80,7 @@ final class JsonDates extends DelegatingDeserializer {
         Optional<String> objectionToNumber(BigInteger number) {
             BigInteger size = number.abs();
             boolean isPlainlyMillis =
-                    size.signum() == 0 || (size.compareTo(LEAST_MILLIS) >= 0 && size.compareTo(MOST_MILLIS) < 0);
+                    size.signum() == 0 || (size.compareTo(MIN_MILLIS) >= 0 && size.compareTo(MAX_MILLIS) < 0);
             return hasUnit || isPlainlyMillis
                     ? Optional.empty()
                     : Optional.of("the time " + number + " may not be in milliseconds; declare it as a long, or if it"

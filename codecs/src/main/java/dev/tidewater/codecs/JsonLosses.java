@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonLosses {
     /** An element with no {@code equals} has to be searched for, so only this many of a set's are. */
-    private static final int MOST_SEARCHES = 8;
+    private static final int MAX_SEARCHES = 8;
 
     private final ObjectMapper mapper;
 
@@ -165,7 +165,7 @@ final class JsonLosses {
                     Object one = ones.next();
                     if (equal.size() == read.size() && equal.containsKey(one)) {
                         loss = lossIn(one, equal.get(one));
-                    } else if (searches++ < MOST_SEARCHES) {
+                    } else if (searches++ < MAX_SEARCHES) {
                         loss = lossUnlessAmong(one, read);
                     }
                 }

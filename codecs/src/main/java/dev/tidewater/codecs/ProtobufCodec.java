@@ -21,10 +21,10 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
     private static final boolean HAS_DESCRIPTORS = hasDescriptors();
 
     /** The parser refuses what is nested more than 100 deep, and each level takes two bytes. */
-    private static final int FEWEST_BYTES_TOO_DEEP = 200;
+    private static final int MIN_BYTES_TOO_DEEP = 200;
 
     /** An operator names a record by this many of its first bytes at most. */
-    private static final int MOST_HEADER_BYTES = 64;
+    private static final int MAX_HEADER_BYTES = 64;
 
     /** What a key's fields mean if the job's message lacks them. The bytes cannot tell, so until a job has chosen, such a record waits. */
     public enum UnknownKeyFields {
@@ -155,7 +155,7 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         } catch (IOException e) {
             throw new IllegalStateException("a " + value.getClass().getName() + " outgrew its own size", e);
         }
-        if (bytes.length >= FEWEST_BYTES_TOO_DEEP || !value.isInitialized()) {
+        if (bytes.length >= MIN_BYTES_TOO_DEEP || !value.isInitialized()) {
             decode(bytes, 0, bytes.length);
         }
         return bytes;
@@ -240,7 +240,7 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
             return ProtobufFields.withoutUnknown(value);
         }
         throw new UnknownSchemaException(
-                Arrays.copyOf(value.toByteArray(), Math.min(value.getSerializedSize(), MOST_HEADER_BYTES)),
+                Arrays.copyOf(value.toByteArray(), Math.min(value.getSerializedSize(), MAX_HEADER_BYTES)),
                 "A key has a field that the job's message lacks. Upgrade the job with withUnknownKeyFields(...) on the key's"
                         + " ProtobufCodec: KEPT if that field tells keys apart or stored keys have it, and otherwise DROPPED."
                         + " A first stage that already has state can only take KEPT");

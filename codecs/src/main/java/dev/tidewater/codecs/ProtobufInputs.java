@@ -16,7 +16,7 @@ import java.util.Optional;
  */
 final class ProtobufInputs {
     /** As in the parser. */
-    private static final int MOST_DEPTH = 100;
+    private static final int MAX_DEPTH = 100;
 
     /** An unknown field has a tree's entry and five lists. */
     private static final int UNKNOWN_FIELD_BYTES = 3 * HeapBudget.OBJECT_BYTES;
@@ -54,8 +54,8 @@ final class ProtobufInputs {
     }
 
     private void walk(Map<Integer, Field> fields, int depth) throws IOException {
-        if (depth > MOST_DEPTH) {
-            throw new IOException("it has more than " + MOST_DEPTH + " levels of nesting");
+        if (depth > MAX_DEPTH) {
+            throw new IOException("it has more than " + MAX_DEPTH + " levels of nesting");
         }
         heap.charge(HeapBudget.TEXT_BYTES + Long.BYTES * fields.size());
         BitSet seen = new BitSet(0);

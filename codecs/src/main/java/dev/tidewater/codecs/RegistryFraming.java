@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 final class RegistryFraming {
     static final int HEADER_BYTES = 1 + Integer.BYTES;
 
-    private static final int MOST_REASON_CHARS = 1000;
+    private static final int MAX_REASON_CHARS = 1000;
 
     private RegistryFraming() {}
 
@@ -55,13 +55,13 @@ final class RegistryFraming {
         return new UnknownSchemaException(
                 header,
                 "The job cannot read that schema, since %s. Upgrade it to a type that can"
-                        .formatted(why.substring(0, Math.min(why.length(), MOST_REASON_CHARS))));
+                        .formatted(why.substring(0, Math.min(why.length(), MAX_REASON_CHARS))));
     }
 
     /** For a record that may be sound, and names no schema. No verdict picks it by this header, so an operator can only skip it. */
     static UnknownSchemaException inDoubt(byte firstByte, String why) {
         return new UnknownSchemaException(
-                new byte[] {(byte) ~firstByte}, why.substring(0, Math.min(why.length(), MOST_REASON_CHARS)));
+                new byte[] {(byte) ~firstByte}, why.substring(0, Math.min(why.length(), MAX_REASON_CHARS)));
     }
 
     /** The codec of a record's body has not seen its id, by which an operator knows the schema. */

@@ -28,10 +28,10 @@ final class RegistryRequests {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String MEDIA_TYPE = "application/vnd.schemaregistry.v1+json";
     private static final int TIMEOUT_MILLIS = 5000;
-    private static final int MOST_ANSWER_BYTES = 16 << 20;
+    private static final int MAX_ANSWER_BYTES = 16 << 20;
 
     /** A failure goes into every heartbeat. */
-    private static final int MOST_MESSAGE_CHARS = 600;
+    private static final int MAX_MESSAGE_CHARS = 600;
 
     private static final Set<Integer> REFUSALS = Set.of(400, 403, 404, 405, 501);
 
@@ -153,7 +153,7 @@ final class RegistryRequests {
             int status = connection.getResponseCode();
             try (InputStream in = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
                 return new Answer(
-                        status, in == null ? MissingNode.getInstance() : jsonOf(in.readNBytes(MOST_ANSWER_BYTES)));
+                        status, in == null ? MissingNode.getInstance() : jsonOf(in.readNBytes(MAX_ANSWER_BYTES)));
             }
         } finally {
             connection.disconnect();
@@ -174,7 +174,7 @@ final class RegistryRequests {
         String message = answer.body()
                 .path("message")
                 .asText(isDenied ? "so check the job's credentials" : "but not as a schema registry does");
-        return message.substring(0, Math.min(message.length(), MOST_MESSAGE_CHARS));
+        return message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS));
     }
 
     /** No complaint quotes the URL, which may hold a password. */

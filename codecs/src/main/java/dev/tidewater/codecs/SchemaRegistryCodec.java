@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     /** Garbage may show a new id in every record. */
-    private static final int MOST_UNANSWERED = 1024;
+    private static final int MAX_UNANSWERED = 1024;
 
     /** Declarations are compared by their codecs, so each is made once. Topics that share a subject may each have another id. */
     private record Variant(
@@ -225,7 +225,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     private RegistryFormat.Reader<T> readerOf(int id) {
         RegistryLookup<RegistryFormat.Reader<T>> lookup = readers.get(id);
         if (lookup == null) {
-            if (readers.values().stream().filter(other -> !other.isAnswered()).count() >= MOST_UNANSWERED) {
+            if (readers.values().stream().filter(other -> !other.isAnswered()).count() >= MAX_UNANSWERED) {
                 readers.values().removeIf(other -> !other.isAnswered());
             }
             lookup = readers.computeIfAbsent(id, any -> new RegistryLookup<>(registry, () -> fetchReader(id)));

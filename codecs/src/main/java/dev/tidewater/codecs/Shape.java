@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
  */
 record Shape<T>(String label, Map<String, T> members) {
     /** A generic type can unfold for ever. Those beyond this many are not checked. */
-    private static final int MOST_TYPES = 1000;
+    private static final int MAX_TYPES = 1000;
 
     private static final String ANY = "any";
     private static final Pattern SPECIAL = Pattern.compile("[^\\p{L}\\p{N}_$@-]");
@@ -57,7 +57,7 @@ record Shape<T>(String label, Map<String, T> members) {
             if (shape.members().isEmpty()) {
                 return shape.label();
             }
-            if (listed.size() == MOST_TYPES) {
+            if (listed.size() == MAX_TYPES) {
                 return ANY;
             }
             listed.add(type);

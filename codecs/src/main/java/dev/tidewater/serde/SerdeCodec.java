@@ -76,7 +76,7 @@ public final class SerdeCodec<T> implements Codec<T> {
     /** What the clients of Confluent's and Apicurio's registries throw for an HTTP error. */
     private static final String REGISTRY_ERROR = "RestClientException";
 
-    private static final int MOST_CAUSES = 16;
+    private static final int MAX_CAUSES = 16;
 
     private final Serializer<T> serializer;
     private final Deserializer<T> deserializer;
@@ -175,7 +175,7 @@ public final class SerdeCodec<T> implements Codec<T> {
 
     private static Optional<RuntimeException> outageIn(Throwable failure) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .limit(MOST_CAUSES)
+                .limit(MAX_CAUSES)
                 .filter(cause -> OUTAGES.stream().anyMatch(type -> type.isInstance(cause))
                         || cause.getClass().getSimpleName().equals(REGISTRY_ERROR)
                         || isOfANetwork(cause))

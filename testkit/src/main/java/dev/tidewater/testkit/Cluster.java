@@ -76,10 +76,10 @@ final class Cluster {
     private static final long SCHEMA_RETRY_NANOS =
             SETTINGS.failureTimeout().multipliedBy(2).toNanos();
 
-    private static final long MOST_TIMER_CALLS = 1_000_000;
+    private static final long MAX_TIMER_CALLS = 1_000_000;
 
     /** The job is quiet while the controller finds out that a table is loaded. After so long, the status reports a stall. */
-    private static final int MOST_ROUNDS_FOR_TABLES = 100;
+    private static final int MAX_ROUNDS_FOR_TABLES = 100;
 
     /** Fills the store and the log before the job is created, and names the savepoint that it starts from, if any. */
     interface Past {
@@ -184,7 +184,7 @@ final class Cluster {
     /** Runs until the job has nothing left to do, and throws if that is because it is stuck. */
     void settle() {
         JobStatus status = runUntilAnswered();
-        for (int round = 0; round < MOST_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
+        for (int round = 0; round < MAX_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
             status = runUntilAnswered();
         }
         // A registry may have come back since the job last asked it.
@@ -330,7 +330,7 @@ final class Cluster {
         long startNanos = loop.nanos();
         long callsBefore = timerCalls.getAsLong();
         while (loop.nanos() - Math.max(startNanos, log.progressNanos()) < QUIET_NANOS) {
-            if (loop.nanos() - startNanos > PATIENCE_NANOS || timerCalls.getAsLong() - callsBefore > MOST_TIMER_CALLS) {
+            if (loop.nanos() - startNanos > PATIENCE_NANOS || timerCalls.getAsLong() - callsBefore > MAX_TIMER_CALLS) {
                 throw new AssertionError("the job never comes to rest; does a timer keep setting another that is due?");
             }
             step();

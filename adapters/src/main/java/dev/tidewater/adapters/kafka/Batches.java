@@ -23,11 +23,11 @@ final class Batches {
     /** A record's attributes and its timestamp's distance from the batch's, both zero. */
     private static final int ZEROED_BYTES = 2;
 
-    private static final int MOST_VARINT_BYTES = 5;
+    private static final int MAX_VARINT_BYTES = 5;
     private static final int NO_KEY = -1;
 
     /** Below this there is too little to save. */
-    private static final int LEAST_COMPRESSED_BYTES = 1024;
+    private static final int MIN_COMPRESSED_BYTES = 1024;
 
     private static final ScratchBuffer PLAIN = new ScratchBuffer();
     private static final ScratchBuffer PACKED = new ScratchBuffer();
@@ -113,7 +113,7 @@ final class Batches {
     }
 
     private static ByteBuffer open(int bytes, int count) {
-        int mostPrefixBytes = MOST_VARINT_BYTES + ZEROED_BYTES + ByteUtils.sizeOfVarint(count);
+        int mostPrefixBytes = MAX_VARINT_BYTES + ZEROED_BYTES + ByteUtils.sizeOfVarint(count);
         return PLAIN.take(HEADER_BYTES + bytes + count * mostPrefixBytes).position(HEADER_BYTES);
     }
 
@@ -126,7 +126,7 @@ final class Batches {
 
     private static Body packQuickly(ByteBuffer plain, BatchCompressor compressor) {
         int bytes = plain.limit() - HEADER_BYTES;
-        if (bytes >= LEAST_COMPRESSED_BYTES) {
+        if (bytes >= MIN_COMPRESSED_BYTES) {
             ByteBuffer packed = PACKED.take(HEADER_BYTES + compressor.mostBytes(bytes));
             compressor.write(plain.array(), plain.arrayOffset() + HEADER_BYTES, bytes, packed.position(HEADER_BYTES));
             // The broker and every reader must unpack it, which a small saving would not pay for.

@@ -54,7 +54,7 @@ final class BrokerReads {
     /** Kafka's default limit on a batch, and a little more. */
     private static final int USUAL_LARGEST_BATCH_BYTES = (1 << 20) + 1024;
 
-    private static final int MOST_SEQUELS = 8192;
+    private static final int MAX_SEQUELS = 8192;
 
     private record Place(Partition partition, long offset) {}
 
@@ -276,7 +276,7 @@ final class BrokerReads {
                     sequels.put(
                             new Place(read.partition(), records.nextOffset()),
                             new Sequel(decoded.fetchBytes(), decoded.deep()));
-                    if (sequels.size() > MOST_SEQUELS) {
+                    if (sequels.size() > MAX_SEQUELS) {
                         sequels.pollFirstEntry();
                     }
                 }

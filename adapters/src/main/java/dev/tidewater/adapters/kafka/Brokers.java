@@ -10,7 +10,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 /** The cluster's members, and which of them to ask when any will do. */
 final class Brokers {
     /** In a larger cluster a worker talks to few of the brokers on most lanes, so it waits to see which. */
-    private static final int MOST_TO_WARM = 6;
+    private static final int MAX_TO_WARM = 6;
 
     private static final List<Lane> WARMED = List.of(Lane.APPEND, Lane.PUBLISH, Lane.POLL, Lane.READ);
 
@@ -63,7 +63,7 @@ final class Brokers {
                 connections.abandon(member, "has left the cluster");
             }
         }
-        if (before.isEmpty() && members.size() <= MOST_TO_WARM) {
+        if (before.isEmpty() && members.size() <= MAX_TO_WARM) {
             members.forEach(member -> WARMED.forEach(lane -> connections.warm(member, lane)));
         }
         return byId;

@@ -26,13 +26,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FetchedRecords {
     /** What a read may unpack and pass over, on its way to a record or in what it does not keep of one. */
-    static final int MOST_PASSED_BYTES = 8 << 20;
+    static final int MAX_PASSED_BYTES = 8 << 20;
 
     /** Starting a decompressor takes about as long as unpacking this much. */
     private static final int TOLL_PER_BATCH = 16 << 10;
 
     /** A read can stop early, as where a leader epoch ends. That says nothing about how much the next can use. */
-    private static final int LEAST_FETCH_BYTES = 32 << 10;
+    private static final int MIN_FETCH_BYTES = 32 << 10;
 
     /** A batch's offset and length. */
     private static final int PREFIX_BYTES = Long.BYTES + Integer.BYTES;
@@ -78,7 +78,7 @@ final class FetchedRecords {
 
     private int nextRecordBytes;
     private long passedBytes;
-    private long allowedBytes = MOST_PASSED_BYTES;
+    private long allowedBytes = MAX_PASSED_BYTES;
     private int usedBytes;
     private int largestBatchBytes;
     private boolean stoppedInBatch;
@@ -192,7 +192,7 @@ final class FetchedRecords {
         Records records =
                 columns.finish(nextOffset, endOffset, hasAdvanced() ? leaderEpoch : Records.NO_EPOCH, nextRecordBytes);
         long likely = Math.min(
-                wanted.maxBytes(), Math.max(LEAST_FETCH_BYTES, cut ? usedBytes + usedBytes / 4L : 2L * usedBytes));
+                wanted.maxBytes(), Math.max(MIN_FETCH_BYTES, cut ? usedBytes + usedBytes / 4L : 2L * usedBytes));
         long fetchBytes = Math.min(Integer.MAX_VALUE, Math.max(likely, largestBatchBytes + largestBatchBytes / 4L));
         return new Decoded(
                 Result.ok(flaws.addTo(records).withSeal(new Records.Seal(Visits.NONE, lastBatch()))),
@@ -346,7 +346,7 @@ final class FetchedRecords {
     }
 
     private boolean hasDoneEnough() {
-        return passedBytes > MOST_PASSED_BYTES && hasAdvanced();
+        return passedBytes > MAX_PASSED_BYTES && hasAdvanced();
     }
 
     private void pay(int bytes) {

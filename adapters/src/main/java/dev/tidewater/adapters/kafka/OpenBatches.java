@@ -27,7 +27,7 @@ final class OpenBatches implements AutoCloseable {
     private static final long IDLE_NANOS = Duration.ofSeconds(10).toNanos();
 
     /** What a read may pass over although its place cannot be kept. */
-    private static final long MOST_BYTES_WITHOUT_PLACE = 64 << 20;
+    private static final long MAX_BYTES_WITHOUT_PLACE = 64 << 20;
 
     private record Place(Partition partition, BatchReader reader, int weight, long keptNanos) {}
 
@@ -66,7 +66,7 @@ final class OpenBatches implements AutoCloseable {
             waiting.remove(batchOf(partition));
             return Long.MAX_VALUE;
         }
-        return waiting.containsKey(batchOf(partition)) ? FetchedRecords.MOST_PASSED_BYTES : MOST_BYTES_WITHOUT_PLACE;
+        return waiting.containsKey(batchOf(partition)) ? FetchedRecords.MAX_PASSED_BYTES : MAX_BYTES_WITHOUT_PLACE;
     }
 
     void onTurnedAway(Partition partition) {

@@ -60,10 +60,10 @@ final class OutputGuards {
     private static final int LIMITS_PER_EXPIRY = 4;
 
     /** A node knows the brokers' time only to within a second. */
-    private static final long LEAST_LIMIT_MILLIS = 2_000;
+    private static final long MIN_LIMIT_MILLIS = 2_000;
 
     /** No job runs on brokers that are known to forget a producer sooner. */
-    static final long LEAST_EXPIRY_MILLIS = LIMITS_PER_EXPIRY * LEAST_LIMIT_MILLIS;
+    static final long MIN_EXPIRY_MILLIS = LIMITS_PER_EXPIRY * MIN_LIMIT_MILLIS;
 
     private static final String WHY = "could take a delayed batch twice";
 
@@ -213,8 +213,8 @@ final class OutputGuards {
                     + EXPIRY + " into every node's --kafka-config");
         }
         return knownExpiryMillis()
-                .filter(millis -> millis < LEAST_EXPIRY_MILLIS)
-                .map(_ -> "raise the brokers' " + EXPIRY + " to at least " + LEAST_EXPIRY_MILLIS);
+                .filter(millis -> millis < MIN_EXPIRY_MILLIS)
+                .map(_ -> "raise the brokers' " + EXPIRY + " to at least " + MIN_EXPIRY_MILLIS);
     }
 
     private void judge(

@@ -70,7 +70,7 @@ final class ProducerSearch {
 
     private void weigh(ProducerState state, long ageMillis, Position floor, Position end) {
         ProducerTrace remembered = ProducerTrace.remembered(end, state.lastSequence());
-        if (ageMillis < OutputGuards.LEAST_EXPIRY_MILLIS) {
+        if (ageMillis < OutputGuards.MIN_EXPIRY_MILLIS) {
             answerOnceReplicated(remembered);
             return;
         }

@@ -30,7 +30,7 @@ final class Routes {
     private static final long LEADER_WAIT_MILLIS = 1500;
 
     private static final int METADATA_TIMEOUT_MILLIS = 1000;
-    private static final long LEAST_INTERVAL_MILLIS = 100;
+    private static final long MIN_INTERVAL_MILLIS = 100;
 
     /** An answer lists every partition, and a whole fleet asks at once when a broker fails, so large ones are rarer. */
     private static final int PARTITIONS_PER_MILLI = 10;
@@ -125,7 +125,7 @@ final class Routes {
             return;
         }
         long now = timers.nowMillis();
-        long dueMillis = askedMillis + Math.max(LEAST_INTERVAL_MILLIS, leaders.size() / PARTITIONS_PER_MILLI);
+        long dueMillis = askedMillis + Math.max(MIN_INTERVAL_MILLIS, leaders.size() / PARTITIONS_PER_MILLI);
         if (now < dueMillis) {
             timers.wakeBy(dueMillis);
             return;

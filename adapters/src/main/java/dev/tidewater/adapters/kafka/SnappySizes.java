@@ -10,7 +10,7 @@ final class SnappySizes {
     private static final int HEADER_BYTES = MAGIC.length + 2 * Integer.BYTES;
 
     /** At best, three bytes stand for 64. */
-    private static final int MOST_RATIO = 22;
+    private static final int MAX_RATIO = 22;
 
     private SnappySizes() {}
 
@@ -36,7 +36,7 @@ final class SnappySizes {
 
     private static void checkChunk(ByteReader in, int length) {
         int claimed = new ByteReader(in.array(), in.skip(length), length).readVarInt();
-        if (claimed > (long) length * MOST_RATIO) {
+        if (claimed > (long) length * MAX_RATIO) {
             throw new MalformedException(length + " bytes of Snappy cannot hold " + claimed);
         }
     }

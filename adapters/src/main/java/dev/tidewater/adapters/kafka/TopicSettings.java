@@ -28,20 +28,17 @@ final class TopicSettings {
     private static final String FOR_EVER = "-1";
 
     /** A running job keeps minutes of its journal and its control log. A stopped one is lost once they expire. */
-    private static final Duration LEAST_RETENTION = Duration.ofDays(30);
+    private static final Duration MIN_RETENTION = Duration.ofDays(30);
 
     /** Records go in parts of under this size. Smaller ones would work, but slowly. */
-    private static final int LEAST_MESSAGE_BYTES = 1_000_000;
+    private static final int MIN_MESSAGE_BYTES = 1_000_000;
 
     /** What to ask for in turn, where a service's rules refuse the first choice. */
     private static final Map<String, List<String>> SECOND_CHOICES = Map.of(
             TopicConfig.MAX_MESSAGE_BYTES_CONFIG, numbers(8 << 20, 4 << 20, 2 << 20, 1 << 20),
             TopicConfig.SEGMENT_BYTES_CONFIG, numbers(64 << 20, 128 << 20, 256 << 20),
             TopicConfig.RETENTION_MS_CONFIG,
-                    numbers(
-                            Duration.ofDays(365).toMillis(),
-                            Duration.ofDays(90).toMillis(),
-                            LEAST_RETENTION.toMillis()));
+                    numbers(Duration.ofDays(365).toMillis(), Duration.ofDays(90).toMillis(), MIN_RETENTION.toMillis()));
 
     private TopicSettings() {}
 
@@ -118,7 +115,7 @@ final class TopicSettings {
             settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
         }
         if (use == TopicUse.COMMITS) {
-            settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(LEAST_MESSAGE_BYTES));
+            settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(MIN_MESSAGE_BYTES));
             settings.put(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
             settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
             // So that a node's clock cannot get its records refused, and the answers tell it the brokers' time.
@@ -138,7 +135,7 @@ final class TopicSettings {
     private static boolean willDo(String name, String actual, String wanted) {
         return switch (name) {
             case TopicConfig.RETENTION_MS_CONFIG ->
-                actual.equals(FOR_EVER) || Long.parseLong(actual) >= LEAST_RETENTION.toMillis();
+                actual.equals(FOR_EVER) || Long.parseLong(actual) >= MIN_RETENTION.toMillis();
             case TopicConfig.MAX_MESSAGE_BYTES_CONFIG, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG ->
                 Long.parseLong(actual) >= Long.parseLong(wanted);
             default -> actual.equals(wanted);

@@ -7,7 +7,7 @@ import java.nio.ByteOrder;
 /** Reads from zstd's headers (RFC 8878) how much a decompressor will keep outside the heap, which the sender has chosen. */
 final class ZstdWindow {
     /** Level 20's. The decompressor allows four times as much. */
-    private static final long MOST_NARROW_BYTES = 32 << 20;
+    private static final long MAX_NARROW_BYTES = 32 << 20;
 
     private static final int MAGIC = 0xFD2FB528;
     private static final int SINGLE_SEGMENT = 0x20;
@@ -41,7 +41,7 @@ final class ZstdWindow {
         int dictionaryBytes = (1 << (flags & 3)) / 2;
         skip(bytes, dictionaryBytes);
         long content = number(bytes, flags >> 6 == 0 && !isSingle ? 0 : 1 << (flags >> 6));
-        if (Long.compareUnsigned(isSingle ? content : window, MOST_NARROW_BYTES) > 0) {
+        if (Long.compareUnsigned(isSingle ? content : window, MAX_NARROW_BYTES) > 0) {
             return false;
         }
         int block;

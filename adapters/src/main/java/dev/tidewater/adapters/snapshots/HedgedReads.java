@@ -22,7 +22,7 @@ final class HedgedReads implements AutoCloseable {
     private static final double FIRST_GUESS_NANOS = 100e6;
 
     /** Below this, a late answer more likely means a busy processor, which a second request would make worse. */
-    private static final double LEAST_DELAY_NANOS = 20e6;
+    private static final double MIN_DELAY_NANOS = 20e6;
 
     /** The estimate rests where one read in twenty is slower. */
     private static final double RISE = 1.1;
@@ -90,7 +90,7 @@ final class HedgedReads implements AutoCloseable {
     }
 
     private synchronized void learn(double nanos) {
-        usualNanos = Math.max(LEAST_DELAY_NANOS, usualNanos * (nanos > usualNanos ? RISE : FALL));
+        usualNanos = Math.max(MIN_DELAY_NANOS, usualNanos * (nanos > usualNanos ? RISE : FALL));
         credit = Math.min(MAX_CREDIT, credit + 1);
     }
 }

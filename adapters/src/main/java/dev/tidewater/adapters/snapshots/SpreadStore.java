@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
 /** Several independent stores as one. An object's name decides which of them holds it; nothing is replicated. */
 final class SpreadStore implements OpenStore {
     /** A message that named a hundred servers would hide its own point. */
-    private static final int MOST_NAMED = 3;
+    private static final int MAX_NAMED = 3;
 
     private final List<OpenStore> shares;
 
@@ -99,9 +99,8 @@ final class SpreadStore implements OpenStore {
 
     @Override
     public String location() {
-        String named =
-                shares.stream().limit(MOST_NAMED).map(OpenStore::location).collect(Collectors.joining(" and "));
-        return shares.size() <= MOST_NAMED ? named : named + " and " + (shares.size() - MOST_NAMED) + " more";
+        String named = shares.stream().limit(MAX_NAMED).map(OpenStore::location).collect(Collectors.joining(" and "));
+        return shares.size() <= MAX_NAMED ? named : named + " and " + (shares.size() - MAX_NAMED) + " more";
     }
 
     @Override

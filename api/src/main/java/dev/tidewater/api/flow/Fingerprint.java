@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** A hash of what a value holds, which shows whether it has been changed. Objects cannot be copied in general. */
 final class Fingerprint {
     /** These end a cycle, and bound the cost of a large value. */
-    private static final int MOST_DEPTH = 16;
+    private static final int MAX_DEPTH = 16;
 
-    private static final int MOST_PARTS = 4096;
+    private static final int MAX_PARTS = 4096;
 
     /** Empty for a class that has a hash code of its own, which knows what counts and what is only a cache. */
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
@@ -48,7 +48,7 @@ final class Fingerprint {
     }
 
     private void add(@Nullable Object value, int depth) {
-        if (value == null || depth > MOST_DEPTH || ++parts > MOST_PARTS) {
+        if (value == null || depth > MAX_DEPTH || ++parts > MAX_PARTS) {
             mix(0);
         } else if (value instanceof String || value instanceof Enum<?>) {
             mix(value.hashCode());
@@ -76,7 +76,7 @@ final class Fingerprint {
     private void addAll(Collection<?> values, int depth) {
         mix(values.size());
         for (Object value : values) {
-            if (parts > MOST_PARTS) {
+            if (parts > MAX_PARTS) {
                 return;
             }
             add(value, depth + 1);

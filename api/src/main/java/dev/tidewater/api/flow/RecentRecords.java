@@ -22,7 +22,7 @@ final class RecentRecords<V> {
     private static final int SWEEPS_PER_STAY = 4;
 
     /** However long records stay, they are deleted soon after their time. */
-    private static final long MOST_SWEEP_MILLIS = 20_000;
+    private static final long MAX_SWEEP_MILLIS = 20_000;
 
     /** The first record of each instant. Earlier releases kept all of them here. Their places have negative numbers. */
     private final MapSpec<Long, List<V>> firsts;
@@ -48,7 +48,7 @@ final class RecentRecords<V> {
         this.tag = name.tag(side);
         this.keeps = keeps;
         this.stayMillis = stayMillis;
-        this.sweepMillis = Math.max(1, Math.min(MOST_SWEEP_MILLIS, stayMillis / SWEEPS_PER_STAY));
+        this.sweepMillis = Math.max(1, Math.min(MAX_SWEEP_MILLIS, stayMillis / SWEEPS_PER_STAY));
     }
 
     Stream<StateSpec> states() {

@@ -4,14 +4,14 @@ import java.time.Duration;
 
 /** Bounds on times, within which no sum of a timestamp and a few spans overflows. */
 final class Spans {
-    static final long MOST_TIMESTAMP = 1L << 62;
+    static final long MAX_TIMESTAMP = 1L << 62;
 
     private static final Duration LONGEST = Duration.ofDays(365_000);
 
     private Spans() {}
 
     static boolean isInRange(long timestampMillis) {
-        return timestampMillis / MOST_TIMESTAMP == 0;
+        return timestampMillis / MAX_TIMESTAMP == 0;
     }
 
     static long millis(String what, Duration span) {

@@ -76,12 +76,12 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
         /** A small record can have a large result, or rewrite a large value. */
         boolean hasMadeEnough() {
-            return context.bytesSoFar() > MOST_BYTES_PER_CALL;
+            return context.bytesSoFar() > MAX_BYTES_PER_CALL;
         }
 
         boolean take(long itemBytes) {
             bytes += itemBytes;
-            return ++items == 1 || (items <= MOST_ITEMS_PER_CALL && bytes <= MOST_BYTES_PER_CALL && !hasMadeEnough());
+            return ++items == 1 || (items <= MAX_ITEMS_PER_CALL && bytes <= MAX_BYTES_PER_CALL && !hasMadeEnough());
         }
     }
 
@@ -92,11 +92,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     private record Portion<P, V>(List<Map.Entry<P, V>> entries, boolean isLast) {}
 
-    private static final int MOST_ITEMS_PER_CALL = 512;
-    private static final int MOST_BYTES_PER_CALL = 256 << 10;
+    private static final int MAX_ITEMS_PER_CALL = 512;
+    private static final int MAX_BYTES_PER_CALL = 256 << 10;
 
     /** A record is written under its rank, so a whole large one would take a call over what it may write. */
-    private static final int MOST_RANK_BYTES = 1 << 20;
+    private static final int MAX_RANK_BYTES = 1 << 20;
 
     /** Stands for the count of an instant that takes several calls. No more of its records can arrive. */
     private static final long SORTING = -1;
@@ -350,13 +350,13 @@ final class TimeOrder<K, V> implements Operator<K, V> {
 
     /** A digest stands for the rest, so that the order still depends on the records alone. */
     private static byte[] shortened(byte[] rank) {
-        if (rank.length <= MOST_RANK_BYTES) {
+        if (rank.length <= MAX_RANK_BYTES) {
             return rank;
         }
         try {
             byte[] digest = MessageDigest.getInstance("SHA-256").digest(rank);
-            return ByteBuffer.allocate(MOST_RANK_BYTES + digest.length)
-                    .put(rank, 0, MOST_RANK_BYTES)
+            return ByteBuffer.allocate(MAX_RANK_BYTES + digest.length)
+                    .put(rank, 0, MAX_RANK_BYTES)
                     .put(digest)
                     .array();
         } catch (NoSuchAlgorithmException e) {

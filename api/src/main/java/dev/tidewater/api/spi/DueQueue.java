@@ -19,7 +19,7 @@ import java.util.Map;
 record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Codec<T> codec, Lease lease) {
     static final String ENDS = "-ends";
 
-    private static final int MOST_PER_SWEEP = 256;
+    private static final int MAX_PER_SWEEP = 256;
     private static final int SWEEPS_PER_LIFETIME = 8;
 
     /** Deals with an item that is due, and may add more. Returns false, having done nothing, if the budget is spent. */
@@ -89,7 +89,7 @@ record DueQueue<T>(ValueState<Ends> ends, MapState<Long, Stamped<T>> items, Code
         Ends before = ends.orElse(new Ends(0, 0));
         long head = before.head();
         Budget budget = new Budget();
-        for (Map.Entry<Long, Stamped<T>> item : items.scan(head, before.tail()).limit(MOST_PER_SWEEP)) {
+        for (Map.Entry<Long, Stamped<T>> item : items.scan(head, before.tail()).limit(MAX_PER_SWEEP)) {
             T due = item.getValue().present();
             // The item may be a map's key, which is written with its entry and again at the back of the queue.
             if (!lease.isOver(item.getValue())

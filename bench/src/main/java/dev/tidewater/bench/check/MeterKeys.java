@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Meters are numbered from 0, and meter 42 has the key {@code m00000042}. */
 public final class MeterKeys {
-    public static final int MOST_METERS = 100_000_000;
+    public static final int MAX_METERS = 100_000_000;
 
     private static final int LENGTH = 9;
 

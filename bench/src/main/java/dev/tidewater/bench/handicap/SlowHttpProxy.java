@@ -13,10 +13,10 @@ import org.slf4j.LoggerFactory;
 
 /** Stands before a local HTTP server. It holds each request for 30 to 80 ms, and gives a connection 90 MB/s each way. */
 final class SlowHttpProxy implements AutoCloseable {
-    static final long LEAST_DELAY_MILLIS = 30;
+    static final long MIN_DELAY_MILLIS = 30;
 
     private static final Logger LOG = LoggerFactory.getLogger(SlowHttpProxy.class);
-    private static final long MOST_DELAY_MILLIS = 80;
+    private static final long MAX_DELAY_MILLIS = 80;
     private static final long NANOS_PER_BYTE = 11;
     private static final int BUFFER_BYTES = 128 << 10;
     private static final int BACKLOG = 1024;
@@ -67,7 +67,7 @@ final class SlowHttpProxy implements AutoCloseable {
             to.setTcpNoDelay(true);
             for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
                 if (startsRequest(buffer, length)) {
-                    Thread.sleep(ThreadLocalRandom.current().nextLong(LEAST_DELAY_MILLIS, MOST_DELAY_MILLIS));
+                    Thread.sleep(ThreadLocalRandom.current().nextLong(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
                 }
                 dueNanos = Math.max(dueNanos, System.nanoTime() - SLACK_NANOS) + length * NANOS_PER_BYTE;
                 TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());

@@ -27,7 +27,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class Load implements Workload {
     private static final int HISTORY_WINDOW_SLOTS = 2_000_000;
-    private static final int MOST_HISTORY_WINDOW = 100_000;
+    private static final int MAX_HISTORY_WINDOW = 100_000;
     private static final int BILLS_WINDOW = 500;
 
     private final LoadSpec spec;
@@ -107,7 +107,7 @@ public final class Load implements Workload {
         int days = spec.history().days();
         int firstDay = spec.imported() ? spec.freshDays() : 0;
         int slotsEach = Math.clamp(spec.historySlots(), 1, History.DAY_SLOTS);
-        int window = Math.min(MOST_HISTORY_WINDOW, HISTORY_WINDOW_SLOTS / slotsEach);
+        int window = Math.min(MAX_HISTORY_WINDOW, HISTORY_WINDOW_SLOTS / slotsEach);
         lanes.forEach(lane ->
                 lane.add(new Feed(window(lane, window), lane.sources.history(firstDay, spec.freshDays(), days))));
         return lanes.stream()

@@ -9,8 +9,8 @@ public record History(long seed, long firstSlot, int slots) {
     public static final int DAY_SLOTS = 96;
     public static final int KEPT_SLOTS = 3360;
 
-    private static final int LEAST_WH = 100;
-    private static final int MOST_WH = 500;
+    private static final int MIN_WH = 100;
+    private static final int MAX_WH = 500;
 
     /** How many profiles carry one meter's history. */
     public int days() {
@@ -28,7 +28,7 @@ public record History(long seed, long firstSlot, int slots) {
 
     int wh(int meter, int index) {
         long random = Mix.mix(seed, (long) meter << 32 | index) >>> 32;
-        return LEAST_WH + (int) ((random * (MOST_WH - LEAST_WH + 1)) >>> 32);
+        return MIN_WH + (int) ((random * (MAX_WH - MIN_WH + 1)) >>> 32);
     }
 
     /** The seals of some slots, as the history left them. */

@@ -10,8 +10,8 @@ import java.util.List;
 /** One meter as the specification defines it. */
 public final class Meter {
     private static final int WEEK_SLOTS = 7 * DAY_SLOTS;
-    private static final int LEAST_VOLTS = 207;
-    private static final int MOST_VOLTS = 253;
+    private static final int MIN_VOLTS = 207;
+    private static final int MAX_VOLTS = 253;
 
     private final Slots slots;
     private long events;
@@ -67,7 +67,7 @@ public final class Meter {
             notices.add(Notice.anomaly("late", events));
         }
         lastTs = Math.max(lastTs, reading.ts());
-        if (reading.volts() < LEAST_VOLTS || reading.volts() > MOST_VOLTS) {
+        if (reading.volts() < MIN_VOLTS || reading.volts() > MAX_VOLTS) {
             voltage++;
             notices.add(Notice.anomaly("voltage", events));
         }

@@ -18,10 +18,10 @@ import java.util.stream.LongStream;
 /** Prints a line of progress now and then, and each new problem or wrong answer at once. */
 final class Display {
     private static final int BAR_WIDTH = 20;
-    private static final int MOST_DOTS = 12;
+    private static final int MAX_DOTS = 12;
 
     /** At a time. A sick broker gives a large fleet hundreds, all alike. */
-    private static final int MOST_PROBLEMS = 3;
+    private static final int MAX_PROBLEMS = 3;
 
     private final Workload load;
     private final LongFunction<Recording.Second> seconds;
@@ -57,12 +57,12 @@ final class Display {
         // The history is sent as a backlog, so that the job is behind with it is no news.
         progress.problems().stream()
                 .filter(problem -> done >= historyEvents || !problem.contains(" is behind: "))
-                .limit(MOST_PROBLEMS)
+                .limit(MAX_PROBLEMS)
                 .forEach(problem -> sayOnce("problem: " + problem));
         long nowMicros = WallClock.micros();
         double rate = (done - printedDone) * 1e6 / (nowMicros - printedMicros);
         String workers =
-                progress.workers() <= MOST_DOTS ? "●".repeat(progress.workers()) : progress.workers() + " workers";
+                progress.workers() <= MAX_DOTS ? "●".repeat(progress.workers()) : progress.workers() + " workers";
         String detail = done < historyEvents
                 ? format("%s %3d%%", bar((double) done / historyEvents), 100 * done / historyEvents)
                 : latency() + backlog(rate) + moving(progress);

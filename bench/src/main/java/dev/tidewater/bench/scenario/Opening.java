@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 final class Opening {
     private static final Duration LOOK = Duration.ofSeconds(5);
-    private static final int MOST_STEPS_DOWN = 4;
+    private static final int MAX_STEPS_DOWN = 4;
     private static final double STEP_DOWN = 2.0 / 3;
 
     private Opening() {}
@@ -29,7 +29,7 @@ final class Opening {
         }
         run.load().give(new Cue.Live(run.nextMicros(), rate));
         run.watch("warm-up", Stretch.Kind.WARM_UP, options.warmUp);
-        for (int step = 0; step < MOST_STEPS_DOWN && !settles(run, options.settle); step++) {
+        for (int step = 0; step < MAX_STEPS_DOWN && !settles(run, options.settle); step++) {
             run.note(format("not held: %.0f events/s, for %d s after the warm-up", rate, options.settle.toSeconds()));
             run.drain();
             rate *= STEP_DOWN;

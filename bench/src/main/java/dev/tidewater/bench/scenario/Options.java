@@ -274,7 +274,7 @@ final class Options {
     }
 
     void validateMetering() {
-        require(meters > 0 && meters <= MeterKeys.MOST_METERS, "--meters must be from 1 to " + MeterKeys.MOST_METERS);
+        require(meters > 0 && meters <= MeterKeys.MAX_METERS, "--meters must be from 1 to " + MeterKeys.MAX_METERS);
         require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
         require(agedDays >= 0, "--aged-days must not be negative");
         jars.forEach(jar -> require(Files.isRegularFile(jar), "there is no jar at " + jar));

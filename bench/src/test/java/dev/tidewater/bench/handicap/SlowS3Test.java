@@ -33,7 +33,7 @@ class SlowS3Test {
                         .isEqualTo("bytes");
             }
             assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-                    .isGreaterThan(Duration.ofMillis(READS * SlowHttpProxy.LEAST_DELAY_MILLIS));
+                    .isGreaterThan(Duration.ofMillis(READS * SlowHttpProxy.MIN_DELAY_MILLIS));
         }
     }
 }

@@ -9,7 +9,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Obstacle;
 import dev.tidewater.engine.controller.log.Standby;
-import dev.tidewater.engine.controller.log.StandbyRoster;
+import dev.tidewater.engine.controller.log.StandbyHeartbeats;
 import dev.tidewater.engine.controller.log.UnansweredWorkers;
 import dev.tidewater.engine.controller.log.UnreachedPartitions;
 import dev.tidewater.engine.controller.membership.ControllerPoll;
@@ -62,7 +62,7 @@ public final class Controller {
     private final OwnCode ownCode;
     private final UnansweredWorkers unanswered;
     private final UnreachedPartitions unreached;
-    private final StandbyRoster roster;
+    private final StandbyHeartbeats heartbeats;
     private final Applicants applicants;
     private Consumer<Boolean> onVetted = _ -> {};
     private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
@@ -97,7 +97,7 @@ public final class Controller {
         this.exchange = new RpcEndpoint(ports.loop(), ports.network(), ports.random());
         this.unanswered = new UnansweredWorkers(ports.loop(), exchange, settings, topics.job());
         this.unreached = new UnreachedPartitions(ports, settings);
-        this.roster = new StandbyRoster(ports, settings);
+        this.heartbeats = new StandbyHeartbeats(ports, settings);
         this.applicants = new Applicants(ports.loop(), settings, topics.job());
         this.obstacle = new Obstacle(ports.loop());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers).knowing(job);
@@ -191,7 +191,7 @@ public final class Controller {
             @Override
             public void onNotice(Message.Notice notice) {
                 unanswered.onNotice(notice);
-                roster.onNotice(notice);
+                heartbeats.onNotice(notice);
                 applicants.onNotice(notice);
             }
 
@@ -245,8 +245,8 @@ public final class Controller {
                     }
 
                     @Override
-                    public StandbyRoster roster() {
-                        return roster;
+                    public StandbyHeartbeats heartbeats() {
+                        return heartbeats;
                     }
                 },
                 trouble -> trouble.ifPresentOrElse(this::waitBecause, () -> waiting = Client.NOT_LEADING));
@@ -311,7 +311,7 @@ public final class Controller {
                                     savepointSchedule,
                                     site,
                                     new ControllerPoll(context, controllers, levels),
-                                    roster,
+                                    heartbeats,
                                     generation)));
         });
     }

@@ -60,7 +60,7 @@ final class GarbageCollector {
     private final LeaderContext context;
     private final Ports ports;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final StoreAudit audit;
     private final SavepointTaker savepoints;
     private final ControlCopies copies;
@@ -76,7 +76,7 @@ final class GarbageCollector {
 
     GarbageCollector(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             StoreAudit audit,
             SavepointTaker savepoints,
             ControlCopies copies,
@@ -88,7 +88,7 @@ final class GarbageCollector {
         this.context = context;
         this.ports = context.ports();
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.stages = new StageTrimmer(ports, context.topics(), context.decisions()::whenConfirmed);
     }
 
@@ -153,7 +153,7 @@ final class GarbageCollector {
     Optional<List<Checkpoint>> jobRoots() {
         List<Checkpoint> roots = new ArrayList<>();
         for (Member member : state.members()) {
-            Optional<Report> report = roster.reportOf(member.term());
+            Optional<Report> report = heartbeats.reportOf(member.term());
             if (report.isEmpty()) {
                 return Optional.empty();
             }
@@ -162,11 +162,11 @@ final class GarbageCollector {
                     .forEach(roots::add);
         }
         Set<Epoch> reported = roots.stream().map(Checkpoint::epoch).collect(Collectors.toSet());
-        for (EpochState tenure : state.tenures()) {
-            if (!tenure.isClosed() && tenure.adopted() && !reported.contains(tenure.epoch())) {
+        for (EpochState epochState : state.epochStates()) {
+            if (!epochState.isClosed() && epochState.adopted() && !reported.contains(epochState.epoch())) {
                 return Optional.empty();
             }
-            tenure.closing().filter(closing -> state.isBuiltOn(tenure)).ifPresent(roots::add);
+            epochState.closing().filter(closing -> state.isBuiltOn(epochState)).ifPresent(roots::add);
         }
         return Optional.of(roots);
     }
@@ -176,7 +176,8 @@ final class GarbageCollector {
                 .mapToLong(this::copiedEndOf)
                 .toArray();
         for (Member member : List.copyOf(state.members())) {
-            RecoveryPoint point = roster.reportOf(member.term()).orElseThrow().recoveryPoint();
+            RecoveryPoint point =
+                    heartbeats.reportOf(member.term()).orElseThrow().recoveryPoint();
             if (!point.equals(member.recoveryPoint())) {
                 context.decisions().decide(new ControlEvent.Advanced(member.term(), point));
             }
@@ -288,7 +289,8 @@ final class GarbageCollector {
     /** Whether its writer can no longer add it to a lineage. */
     private boolean isSettled(SstName run) {
         return state.hasEnded(run.writer())
-                || roster.reportOf(run.writer())
+                || heartbeats
+                        .reportOf(run.writer())
                         .filter(report -> run.number() < report.restatement().runsSettledBelow())
                         .isPresent();
     }

@@ -8,7 +8,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
-import dev.tidewater.engine.controller.log.StandbyRoster;
+import dev.tidewater.engine.controller.log.StandbyHeartbeats;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.Assignments;
 import dev.tidewater.engine.controller.membership.Challenges;
@@ -77,7 +77,7 @@ final class Leader implements RpcEndpoint.Handler {
 
     private final ControlState state;
     private final ControlLogWriter decisions;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Admissions admissions;
     private final Assignments assignments;
     private final FailureDetector detector;
@@ -108,38 +108,38 @@ final class Leader implements RpcEndpoint.Handler {
             Optional<SavepointSchedule> schedule,
             Site site,
             ControllerPoll controllers,
-            StandbyRoster overheard,
+            StandbyHeartbeats overheard,
             long generation) {
         this.id = id;
         StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
         this.context = unguarded.withPorts(guard.ports());
         this.state = context.state();
         this.decisions = context.decisions();
-        this.roster = new HeartbeatTracker(context, overheard);
+        this.heartbeats = new HeartbeatTracker(context, overheard);
         Markers markers = new Markers(unguarded, guard, generation);
-        Challenges challenges = new Challenges(context, roster, guard, generation);
-        this.savepoints = new SavepointTaker(context, roster, guard);
+        Challenges challenges = new Challenges(context, heartbeats, guard, generation);
+        this.savepoints = new SavepointTaker(context, heartbeats, guard);
         this.copies = new ControlCopies(context);
-        this.audit = new StoreAudit(context, roster, guard, markers, copies, savepoints::failIfItNeeds);
-        GarbageCollector collector = new GarbageCollector(context, roster, audit, savepoints, copies, floors);
+        this.audit = new StoreAudit(context, heartbeats, guard, markers, copies, savepoints::failIfItNeeds);
+        GarbageCollector collector = new GarbageCollector(context, heartbeats, audit, savepoints, copies, floors);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
-        this.assignments = new Assignments(context, roster);
-        this.detector =
-                new FailureDetector(context, roster, admissions, audit::hasFoundLosses, guard::answersNow, this::fence);
+        this.assignments = new Assignments(context, heartbeats);
+        this.detector = new FailureDetector(
+                context, heartbeats, admissions, audit::hasFoundLosses, guard::answersNow, this::fence);
         this.closingTerms = new ClosingTerms(context);
         this.stuck = new StuckWorkers(context);
-        this.hungCalls = new HungCalls(context, roster, stuck, copies);
-        this.planning = new Planning(context, roster, admissions, scaling, this::fence);
-        this.journal = new JournalWatch(context, roster);
+        this.hungCalls = new HungCalls(context, heartbeats, stuck, copies);
+        this.planning = new Planning(context, heartbeats, admissions, scaling, this::fence);
+        this.journal = new JournalWatch(context, heartbeats);
         this.journalReplacer =
-                new JournalReplacer(context, journal, roster, closingTerms, savepoints, this::endWithoutFence);
+                new JournalReplacer(context, journal, heartbeats, closingTerms, savepoints, this::endWithoutFence);
         this.lostTails = new LostTails(context, closingTerms);
         this.repeats = new RepeatedResults(context);
         this.levels = new FeatureLevelRaiser(context, controllers, copies);
         this.remedies = new Remedies(
                 context,
-                roster,
+                heartbeats,
                 planning,
                 closingTerms,
                 stuck,
@@ -148,14 +148,14 @@ final class Leader implements RpcEndpoint.Handler {
                 lostTails,
                 repeats,
                 journalReplacer,
-                new SchemaRejecter(context, roster, copies),
-                new GrowthFollower(context, roster, planning, scaling.followGrowth()),
+                new SchemaRejecter(context, heartbeats, copies),
+                new GrowthFollower(context, heartbeats, planning, scaling.followGrowth()),
                 levels);
-        TableWaits tableWaits = new TableWaits(context, roster);
+        TableWaits tableWaits = new TableWaits(context, heartbeats);
         this.progressRelay = new ProgressRelay(context);
-        this.drainer = new GraphDrainer(context, roster, admissions.lobby());
+        this.drainer = new GraphDrainer(context, heartbeats, admissions.lobby());
         this.overview = new StatusBuilder(
-                context, roster, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
+                context, heartbeats, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
         this.replies = new DurableReplies(context, overview);
 
         // A problem that explains others is listed before them.
@@ -194,7 +194,7 @@ final class Leader implements RpcEndpoint.Handler {
             Optional<SavepointSchedule> schedule,
             Site site,
             ControllerPoll controllers,
-            StandbyRoster overheard,
+            StandbyHeartbeats overheard,
             long generation) {
         Leader leader = new Leader(context, id, scaling, schedule, site, controllers, overheard, generation);
         context.decisions().beforeEach(event -> {
@@ -240,7 +240,7 @@ final class Leader implements RpcEndpoint.Handler {
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
             case Message.GraphOffer offer -> drainer.onOffer(offer);
             case Message.Stuck report -> stuck.onReport(report);
-            case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(roster::onBusy);
+            case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(heartbeats::onBusy);
             case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
             case Message.ProgressWanted wish -> progressRelay.onWanted(wish);
@@ -306,11 +306,11 @@ final class Leader implements RpcEndpoint.Handler {
             assignments.resend(term);
         } else if (heartbeat.version() <= state.version()
                 && !isOfALaterLeader(heartbeat.report())
-                && roster.accept(member.get(), heartbeat)) {
+                && heartbeats.accept(member.get(), heartbeat)) {
             Report report = heartbeat.report();
             for (Checkpoint checkpoint : report.restatement().checkpoints()) {
-                if (state.findTenure(checkpoint.epoch())
-                        .filter(tenure -> !tenure.standsAlone())
+                if (state.findEpochState(checkpoint.epoch())
+                        .filter(epochState -> !epochState.standsAlone())
                         .isPresent()) {
                     Fallbacks.handOn(context, checkpoint);
                     decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
@@ -344,15 +344,15 @@ final class Leader implements RpcEndpoint.Handler {
     private boolean isOfALaterLeader(Report report) {
         return Stream.of(report.restatement().checkpoints(), report.fallbacks(), report.released())
                 .flatMap(List::stream)
-                .anyMatch(checkpoint -> state.findTenure(checkpoint.epoch())
-                        .filter(tenure -> !tenure.range().equals(checkpoint.range()))
+                .anyMatch(checkpoint -> state.findEpochState(checkpoint.epoch())
+                        .filter(epochState -> !epochState.range().equals(checkpoint.range()))
                         .isPresent());
     }
 
     /** The worker exits when it is evicted, and by then what it has reported must be durable. */
     private void onTimedOut(Message.TimedOut report) {
         memberOf(report.term(), report.nonce())
-                .filter(member -> roster.isAlive(member.term()))
+                .filter(member -> heartbeats.isAlive(member.term()))
                 .ifPresent(member -> {
                     hungCalls.onTimedOut(member, report);
                     fence(member, "its engine's thread has not come back within call-timeout");
@@ -386,7 +386,7 @@ final class Leader implements RpcEndpoint.Handler {
     private void endWithoutFence(Member member) {
         closingTerms.forget(member.term());
         decisions.decide(new ControlEvent.TermEnded(member.term(), 0));
-        roster.forget(member.term());
+        heartbeats.forget(member.term());
     }
 
     private void fence(Member member, String why) {
@@ -394,8 +394,9 @@ final class Leader implements RpcEndpoint.Handler {
             return;
         }
         LOG.info("Fencing {} ({}): {}", member.id(), member.term(), why);
-        RecoveryPoint from = roster.giveUpOn(member);
-        long commits = roster.reportOf(member.term())
+        RecoveryPoint from = heartbeats.giveUpOn(member);
+        long commits = heartbeats
+                .reportOf(member.term())
                 .map(report -> report.counters().commits())
                 .orElse(0L);
         // If the admission never counts, a later leader gives the same number and journal to another producer id, and
@@ -404,7 +405,7 @@ final class Leader implements RpcEndpoint.Handler {
                 .ifPresent(_ -> closingTerms.close(
                         member,
                         from,
-                        new TermCloser.LastHeard(commits, () -> roster.isSeenGone(member.term())),
+                        new TermCloser.LastHeard(commits, () -> heartbeats.isSeenGone(member.term())),
                         (closings, fenceOffset) -> end(member, closings, fenceOffset)));
         decisions.whenDurable(close);
     }
@@ -422,7 +423,7 @@ final class Leader implements RpcEndpoint.Handler {
             }
         }
         decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
-        roster.forget(member.term());
+        heartbeats.forget(member.term());
         LOG.info("Term {} of {} has ended", member.term(), member.id());
         // A shrink ends hundreds of terms that leave nothing to see to, and each pass walks the whole fleet.
         if (!heldNothing) {
@@ -447,25 +448,27 @@ final class Leader implements RpcEndpoint.Handler {
     }
 
     private void reconcile() {
-        for (EpochState tenure : List.copyOf(state.tenures())) {
-            if (!tenure.isClosed() && state.hasEnded(tenure.owner())) {
-                closeNeverBegun(tenure);
-            } else if (tenure.isClosed() && !state.isBuiltOn(tenure) && !isUsefulSource(tenure)) {
-                decisions.decide(new ControlEvent.Retired(tenure.epoch()));
+        for (EpochState epochState : List.copyOf(state.epochStates())) {
+            if (!epochState.isClosed() && state.hasEnded(epochState.owner())) {
+                closeNeverBegun(epochState);
+            } else if (epochState.isClosed() && !state.isBuiltOn(epochState) && !isUsefulSource(epochState)) {
+                decisions.decide(new ControlEvent.Retired(epochState.epoch()));
             }
         }
         planning.tick();
     }
 
     /** Its term's journal never mentioned it, so it ends where it would have begun. */
-    private void closeNeverBegun(EpochState tenure) {
-        List<Checkpoint> closings = tenure.predecessors().stream()
-                .flatMap(epoch -> state.tenure(epoch).closing().stream())
+    private void closeNeverBegun(EpochState epochState) {
+        List<Checkpoint> closings = epochState.predecessors().stream()
+                .flatMap(epoch -> state.epochState(epoch).closing().stream())
                 .toList();
-        if (closings.size() == tenure.predecessors().size()
-                && !state.layout().historyOf(tenure.epoch(), tenure.range()).awaitsStarts()) {
+        if (closings.size() == epochState.predecessors().size()
+                && !state.layout()
+                        .historyOf(epochState.epoch(), epochState.range())
+                        .awaitsStarts()) {
             context.ports().witness().saw(CoverageMark.EPOCH_NEVER_BEGUN);
-            close(state.layout().startOf(tenure.epoch(), tenure.range(), closings));
+            close(state.layout().startOf(epochState.epoch(), epochState.range(), closings));
         }
     }
 
@@ -473,6 +476,6 @@ final class Leader implements RpcEndpoint.Handler {
         return !state.hasEnded(closed.owner())
                 && (planning.mayCallBack(closed.owner())
                         || state.overlapping(closed.range())
-                                .anyMatch(tenure -> tenure.isCurrent() && !roster.hasLanded(tenure)));
+                                .anyMatch(epochState -> epochState.isCurrent() && !heartbeats.hasLanded(epochState)));
     }
 }

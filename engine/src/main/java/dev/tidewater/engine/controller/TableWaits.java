@@ -64,13 +64,13 @@ final class TableWaits {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Map<Integer, Progress> waits = new HashMap<>();
 
-    TableWaits(LeaderContext context, HeartbeatTracker roster) {
+    TableWaits(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
     }
 
     void tick() {
@@ -105,8 +105,8 @@ final class TableWaits {
     }
 
     private boolean lacksInput(int stage) {
-        return tenuresOf(stage)
-                .flatMap(tenure -> roster.statusOf(tenure).stream())
+        return epochStatesOf(stage)
+                .flatMap(epochState -> heartbeats.statusOf(epochState).stream())
                 .anyMatch(range -> range.reading().isTrimmed() || range.reading() == RangeStatus.Reading.TRUNCATED);
     }
 
@@ -132,7 +132,7 @@ final class TableWaits {
         if (progress.ends.size() < inputOf(awaited).topicPartitions()) {
             findEnds(awaited, progress, partition -> !progress.ends.containsKey(partition));
         } else if (state.savingUnderWay().isEmpty()
-                && tenuresOf(awaited).allMatch(tenure -> hasReached(tenure, progress))) {
+                && epochStatesOf(awaited).allMatch(epochState -> hasReached(epochState, progress))) {
             awaitOutputs(awaited, progress);
         } else if (context.nanos() - progress.askedNanos > RECHECK_NANOS) {
             findEnds(awaited, progress, _ -> true);
@@ -141,8 +141,8 @@ final class TableWaits {
 
     /** A range from a savepoint may have a timer due before it has any input, and then says that it waits. */
     private boolean hasWork(int stage) {
-        return tenuresOf(stage)
-                .flatMap(tenure -> roster.statusOf(tenure).stream())
+        return epochStatesOf(stage)
+                .flatMap(epochState -> heartbeats.statusOf(epochState).stream())
                 .anyMatch(range -> range.lag() > 0 || range.waitsFor().equals(Optional.of(Wait.TABLE)));
     }
 
@@ -161,9 +161,10 @@ final class TableWaits {
         }
     }
 
-    private boolean hasReached(EpochState tenure, Progress progress) {
-        return roster.isAlive(tenure.owner())
-                && roster.statusOf(tenure)
+    private boolean hasReached(EpochState epochState, Progress progress) {
+        return heartbeats.isAlive(epochState.owner())
+                && heartbeats
+                        .statusOf(epochState)
                         .filter(range -> range.hasReached(progress::endOf))
                         .isPresent();
     }
@@ -171,17 +172,19 @@ final class TableWaits {
     /** A worker answers a cut only when it has published all up to it. It ends any other attempt, so none is made during a savepoint. */
     private void awaitOutputs(int stage, Progress progress) {
         Map<Term, List<Request.Reach>> reaches = new TreeMap<>();
-        tenuresOf(stage)
-                .forEach(tenure -> reaches.computeIfAbsent(tenure.owner(), _ -> new ArrayList<>())
+        epochStatesOf(stage)
+                .forEach(epochState -> reaches.computeIfAbsent(epochState.owner(), _ -> new ArrayList<>())
                         .add(new Request.Reach(
-                                tenure.epoch(), progress.endOf(tenure.range().partition()))));
+                                epochState.epoch(),
+                                progress.endOf(epochState.range().partition()))));
         progress.questions = reaches.size();
         progress.allAnswered = true;
         long attempt = context.ports().random().nextLong();
         reaches.forEach((owner, ranges) -> {
             Duration timeout = context.settings()
                     .failureTimeout()
-                    .plusMillis(roster.reportOf(owner)
+                    .plusMillis(heartbeats
+                            .reportOf(owner)
                             .map(report -> report.commitTimeoutMillis())
                             .orElse(0L));
             context.ask(
@@ -199,7 +202,7 @@ final class TableWaits {
         });
     }
 
-    private Stream<EpochState> tenuresOf(int stage) {
+    private Stream<EpochState> epochStatesOf(int stage) {
         return state.layout().partitionsOf(stage).boxed().flatMap(partition -> state.currentIn(Range.whole(partition)));
     }
 

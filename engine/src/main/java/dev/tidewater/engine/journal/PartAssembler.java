@@ -19,7 +19,7 @@ final class PartAssembler {
     /** @param firstOffset a pass that starts here finds every part */
     record Whole(long firstOffset, byte[] bytes) {}
 
-    private static final int MOST_WRITERS = 4;
+    private static final int MAX_WRITERS = 4;
 
     private final NavigableMap<Long, Assembly> latest = new TreeMap<>();
 
@@ -31,7 +31,7 @@ final class PartAssembler {
             assembly = new Assembly(piece.from(), offset);
             latest.put(part.writer(), assembly);
         }
-        if (latest.size() > MOST_WRITERS) {
+        if (latest.size() > MAX_WRITERS) {
             latest.pollFirstEntry();
         }
         return assembly.from == piece.from() ? assembly.add(piece) : Optional.empty();

@@ -40,10 +40,10 @@ final class RecordSender {
     private static final int USUAL_PART_BYTES = 990_000;
 
     /** Kafka never serves a batch of over ten seconds of a reader's quota, and the manual allows a quota of 250 KB/s. */
-    private static final int MOST_PART_BYTES = 2_400_000;
+    private static final int MAX_PART_BYTES = 2_400_000;
 
-    private static final int LEAST_PART_BYTES = 256;
-    private static final int MOST_PARTS = 4_096;
+    private static final int MIN_PART_BYTES = 256;
+    private static final int MAX_PARTS = 4_096;
 
     /** A limit below the usual one is likely to be a mistake that somebody will mend. */
     private static final long SMALL_LIMIT_NANOS = Duration.ofMinutes(1).toNanos();
@@ -107,10 +107,10 @@ final class RecordSender {
     }
 
     private void cut() {
-        int mostBytes = record.length > MOST_PART_BYTES && mayCut.getAsBoolean()
-                ? Math.min(partBytes, MOST_PART_BYTES)
+        int mostBytes = record.length > MAX_PART_BYTES && mayCut.getAsBoolean()
+                ? Math.min(partBytes, MAX_PART_BYTES)
                 : partBytes;
-        int count = Math.clamp(Math.ceilDiv(record.length, mostBytes), 1, MOST_PARTS);
+        int count = Math.clamp(Math.ceilDiv(record.length, mostBytes), 1, MAX_PARTS);
         parts = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
             parts.add(count == 1 ? record : asPart.apply(new Piece(from, index, count, stretch(index, count))));
@@ -132,7 +132,7 @@ final class RecordSender {
         while (bytes >= refusedBytes && bytes > 0) {
             bytes /= 2;
         }
-        return bytes >= LEAST_PART_BYTES && parts.size() < MOST_PARTS ? Optional.of(bytes) : Optional.empty();
+        return bytes >= MIN_PART_BYTES && parts.size() < MAX_PARTS ? Optional.of(bytes) : Optional.empty();
     }
 
     private void onRefused(String detail, Consumer<Result<Placement>> then) {

@@ -2,7 +2,7 @@ package dev.tidewater.engine.keyspace;
 
 import dev.tidewater.engine.wire.Inline;
 
-/** One tenure of one range by one term. Numbers are unique in a job, and a key's later epochs have higher ones. */
+/** One term's ownership of one range. Numbers are unique in a job, and a key's later epochs have higher ones. */
 @Inline
 public record Epoch(long number) implements Comparable<Epoch> {
     @Override

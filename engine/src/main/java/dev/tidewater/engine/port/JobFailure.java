@@ -5,8 +5,8 @@ import java.util.Optional;
 
 /** Whatever a job's code throws is a failure of that piece of work and not of the node, unless the heap is exhausted. */
 public final class JobFailure {
-    private static final int MOST_CHARS = 4000;
-    private static final int MOST_CAUSES = 32;
+    private static final int MAX_CHARS = 4000;
+    private static final int MAX_CAUSES = 32;
 
     private JobFailure() {}
 
@@ -20,12 +20,12 @@ public final class JobFailure {
         passOnIfFatal(thrown);
         try {
             Throwable cause = thrown;
-            for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
+            for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++) {
                 var _ = cause.getMessage();
                 cause = cause.getCause();
             }
             String text = thrown.toString();
-            return text.length() <= MOST_CHARS ? thrown : standIn(thrown, text.substring(0, MOST_CHARS) + "...");
+            return text.length() <= MAX_CHARS ? thrown : standIn(thrown, text.substring(0, MAX_CHARS) + "...");
         } catch (Throwable unprintable) {
             passOnIfFatal(unprintable);
             return new IllegalStateException(thrown.getClass().getName() + ", which cannot say what it is about");
@@ -44,7 +44,7 @@ public final class JobFailure {
 
     private static Optional<Throwable> findOthersFault(Throwable failure) {
         Throwable cause = failure;
-        for (int depth = 0; cause != null && depth < MOST_CAUSES; depth++) {
+        for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++) {
             if (cause instanceof SharedRecordError
                     || (cause instanceof VirtualMachineError && !(cause instanceof StackOverflowError))) {
                 return Optional.of(cause);

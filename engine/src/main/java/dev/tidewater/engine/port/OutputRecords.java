@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OutputRecords {
     /** Each is made into objects, and any sender can choose how many there are. */
-    public static final int MOST_INPUT_HEADERS = 10_000;
+    public static final int MAX_INPUT_HEADERS = 10_000;
 
     /** One record, decoded. */
     public record Entry(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {

@@ -8,7 +8,7 @@ import java.util.TreeMap;
 /** One object of a store as the source of an upload, under whatever name. An upload takes small steps, so this reads ahead. */
 final class StoredObject implements Disk {
     private static final int PIECE_BYTES = 2 << 20;
-    private static final int MOST_PIECES = 8;
+    private static final int MAX_PIECES = 8;
 
     private final ObjectStore store;
     private final String object;
@@ -44,7 +44,7 @@ final class StoredObject implements Disk {
         if (known != null && position < known.getKey() + known.getValue().length) {
             return known;
         }
-        if (pieces.size() == MOST_PIECES) {
+        if (pieces.size() == MAX_PIECES) {
             pieces.pollFirstEntry();
         }
         byte[] piece = store.readInBulk(object, position, Math.clamp(size - position, 1, PIECE_BYTES));

@@ -13,7 +13,7 @@ import java.util.Map;
  */
 public final class MetricChanges {
     /** Further ones are dropped. A failure would make an event's outcome depend on the other events that its worker has had. */
-    public static final int MOST_SERIES = 1_000;
+    public static final int MAX_SERIES = 1_000;
 
     private final Map<Metric, Number> values = new LinkedHashMap<>();
     private boolean hasDropped;
@@ -75,7 +75,7 @@ public final class MetricChanges {
     }
 
     private boolean hasRoomFor(Metric metric) {
-        boolean hasRoom = values.size() < MOST_SERIES || values.containsKey(metric);
+        boolean hasRoom = values.size() < MAX_SERIES || values.containsKey(metric);
         hasDropped |= !hasRoom;
         return hasRoom;
     }

@@ -10,7 +10,7 @@ public record ReadAnswer(
         @Field(2) Epoch epoch,
         @Field(3) long offset) {
     /** The largest view, which leaves room in a message for the rest. */
-    public static final int MOST_BYTES = 31 << 20;
+    public static final int MAX_BYTES = 31 << 20;
 
     /** A larger answer must not hold up heartbeats, and counts against its owner's limit even if it may be stale. */
     public static final int SMALL_BYTES = 64 << 10;

@@ -10,7 +10,7 @@ import java.util.function.Function;
 /** Turns replies into bytes and back, with or without compression. Any thread may use it. */
 final class ReplyCodec {
     /** What the network takes. */
-    private static final int MOST_MESSAGE_BYTES = 32 << 20;
+    private static final int MAX_MESSAGE_BYTES = 32 << 20;
 
     /** There are never more than the threads that have used this at once. */
     private final Queue<ShuffleCompressor> idle = new ConcurrentLinkedQueue<>();
@@ -18,7 +18,7 @@ final class ReplyCodec {
     /** A response that is too large to send becomes a refusal. */
     byte[] encode(long id, Response response, boolean compresses) {
         byte[] plain = Message.FORMAT.encode(new Message.Reply(id, response), payloadBytesOf(response));
-        if (plain.length > MOST_MESSAGE_BYTES) {
+        if (plain.length > MAX_MESSAGE_BYTES) {
             return encode(id, new Response.Declined(ReadAnswer.TOO_LARGE + "it has " + plain.length + " bytes"), false);
         }
         if (!compresses) {

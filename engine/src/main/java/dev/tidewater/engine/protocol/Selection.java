@@ -16,11 +16,11 @@ public record Selection(
         @Field(2) byte[] until,
         @Field(3) int limit,
         @Field(4) JobSchema.Formats reader) {
-    public static final int MOST_CELLS = 10_000;
+    public static final int MAX_CELLS = 10_000;
 
     public Selection {
-        if (limit < 1 || limit > MOST_CELLS) {
-            throw new IllegalArgumentException("the limit must be from 1 to " + MOST_CELLS + ", not " + limit);
+        if (limit < 1 || limit > MAX_CELLS) {
+            throw new IllegalArgumentException("the limit must be from 1 to " + MAX_CELLS + ", not " + limit);
         }
         if (CellNames.stateOf(from, from.length).isEmpty()
                 || CellNames.compare(until, CellNames.endOfState(from)) > 0) {

@@ -40,17 +40,17 @@ public record Settings(
         long storeOutageBytes) {
 
     /** What one event may write and emit, with its key. The event that fills a commit can add this much to it. */
-    public static final int MOST_EVENT_BYTES = 8 << 20;
+    public static final int MAX_EVENT_BYTES = 8 << 20;
 
     /** What a commit may set aside, beyond its size, for values that are encoded only when it is sealed. */
-    public static final int MOST_RESERVED_BYTES = 4 << 20;
+    public static final int MAX_RESERVED_BYTES = 4 << 20;
 
     /** For a commit's restatement, and the headers of its sections and batches. */
     private static final int COMMIT_OVERHEAD_BYTES = 1 << 20;
 
     /** What is left of one append. */
-    public static final int MOST_COMMIT_BYTES =
-            Log.MAX_APPEND_BYTES - MOST_EVENT_BYTES - MOST_RESERVED_BYTES - COMMIT_OVERHEAD_BYTES;
+    public static final int MAX_COMMIT_BYTES =
+            Log.MAX_APPEND_BYTES - MAX_EVENT_BYTES - MAX_RESERVED_BYTES - COMMIT_OVERHEAD_BYTES;
 
     public static final Settings DEFAULTS = new Settings(
             Duration.ofMillis(25),

@@ -23,7 +23,7 @@ public record Vitals(
         @Field(490) List<OfStage> stages) {
 
     /** A longer key is cut to this length. */
-    public static final int MOST_KEY_BYTES = 64;
+    public static final int MAX_KEY_BYTES = 64;
 
     /** @param busyMicrosPerSecond the time that the engine's thread spent in the stage's calls */
     public record OfStage(

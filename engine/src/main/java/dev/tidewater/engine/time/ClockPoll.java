@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * to vouch for the worker, and they must be most of those that answer.
  */
 public final class ClockPoll {
-    private static final int LEAST_MAJORITY = 2;
+    private static final int MIN_MAJORITY = 2;
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
 
     /** A question is a record in other workers' journals, which they read back. */
@@ -94,6 +94,6 @@ public final class ClockPoll {
 
     private static boolean isMajority(List<ClockGap> gaps, Predicate<ClockGap> kind) {
         long count = gaps.stream().filter(kind).count();
-        return count >= LEAST_MAJORITY && 2 * count > gaps.size();
+        return count >= MIN_MAJORITY && 2 * count > gaps.size();
     }
 }

@@ -61,7 +61,7 @@ final class DryCall implements Context {
         DryCall call = new DryCall(timestampMillis, input, tables);
         try {
             stage.function().process(key, value, call);
-            return !call.stopped && call.emittedBytes > Settings.MOST_EVENT_BYTES;
+            return !call.stopped && call.emittedBytes > Settings.MAX_EVENT_BYTES;
         } catch (Throwable e) {
             JobFailure.passOnIfFatal(e);
             return !call.stopped
@@ -99,7 +99,7 @@ final class DryCall implements Context {
         // A function may catch the refusal of one record, and go on without it.
         emittedBytes += bytes > OutputLimits.MAX_RECORD_BYTES ? 0 : bytes;
         // No topic's setting lets these pass.
-        if (bytes > OutputLimits.MAX_RECORD_BYTES || emittedBytes > 4L * Settings.MOST_EVENT_BYTES) {
+        if (bytes > OutputLimits.MAX_RECORD_BYTES || emittedBytes > 4L * Settings.MAX_EVENT_BYTES) {
             throw new BadRecordException("its output is too large");
         }
     }

@@ -10,18 +10,18 @@ package dev.tidewater.engine.time;
  */
 public final class ProposedWatermark {
     /** Times beyond this, either way, are millions of years off. */
-    private static final long MOST_MILLIS = 1L << 58;
+    private static final long MAX_MILLIS = 1L << 58;
 
     /** These are added to the time that is proposed. A watermark only rises, so each second proposal is above each first. */
-    private static final long FIRST = WatermarkRule.NONE + 4 * MOST_MILLIS;
+    private static final long FIRST = WatermarkRule.NONE + 4 * MAX_MILLIS;
 
-    private static final long SECOND = WatermarkRule.NONE + 8 * MOST_MILLIS;
+    private static final long SECOND = WatermarkRule.NONE + 8 * MAX_MILLIS;
 
     private ProposedWatermark() {}
 
     /** The watermark as jobs, later stages and operators see it. */
     public static long orNone(long watermark) {
-        return watermark <= SECOND + MOST_MILLIS ? WatermarkRule.NONE : watermark;
+        return watermark <= SECOND + MAX_MILLIS ? WatermarkRule.NONE : watermark;
     }
 
     /** The watermark after a record that calls for a time, if no record may move it by more than a step. */
@@ -29,11 +29,11 @@ public final class ProposedWatermark {
         if (orNone(before) != WatermarkRule.NONE) {
             return stepped(before, millis, stepMillis);
         }
-        long own = Math.clamp(millis, -MOST_MILLIS, MOST_MILLIS);
+        long own = Math.clamp(millis, -MAX_MILLIS, MAX_MILLIS);
         if (before == WatermarkRule.NONE) {
             return FIRST + own;
         }
-        boolean isSecond = before <= FIRST + MOST_MILLIS;
+        boolean isSecond = before <= FIRST + MAX_MILLIS;
         long proposed = before - (isSecond ? FIRST : SECOND);
         long earlier = Math.min(proposed, own);
         long later = Math.max(proposed, own);

@@ -25,11 +25,11 @@ public final class TimesAhead {
     /** Records that have no time do not count. */
     private static final int WANTED = 256;
 
-    private static final int MOST_REMEMBERED = 8 * WANTED;
-    private static final int LEAST_READ_BYTES = 256 << 10;
+    private static final int MAX_REMEMBERED = 8 * WANTED;
+    private static final int MIN_READ_BYTES = 256 << 10;
 
     /** A time may take a call of the job's function, and the worker has other things to do. */
-    private static final long MOST_NANOS_AT_ONCE = 50_000_000;
+    private static final long MAX_NANOS_AT_ONCE = 50_000_000;
 
     private record Timed(long offset, long millis) {}
 
@@ -75,12 +75,12 @@ public final class TimesAhead {
     /** The range reads its batch again after each of these, so one must cover as many large records as that has. */
     private void readOn(Records batch) {
         if (!reading) {
-            int bytes = IntStream.range(0, Math.min(batch.count(), MOST_REMEMBERED))
+            int bytes = IntStream.range(0, Math.min(batch.count(), MAX_REMEMBERED))
                     .map(i -> batch.keyLengths()[i] + batch.valueLengths()[i] + Records.BYTES_PER_RECORD)
                     .sum();
             reading = true;
             long fromOffset = nextOffset;
-            reader.read(fromOffset, Math.max(bytes, LEAST_READ_BYTES), result -> {
+            reader.read(fromOffset, Math.max(bytes, MIN_READ_BYTES), result -> {
                 reading = false;
                 answer = new Answer(fromOffset, result);
             });
@@ -95,7 +95,7 @@ public final class TimesAhead {
         long fromOffset = answer.fromOffset();
         switch (answer.result()) {
             case Result.Ok<Records>(Records records) -> {
-                if (!take(records, MOST_REMEMBERED)) {
+                if (!take(records, MAX_REMEMBERED)) {
                     return false;
                 }
                 unreadableOffset = records.nextOffset() <= fromOffset ? fromOffset : -1;
@@ -109,7 +109,7 @@ public final class TimesAhead {
 
     /** Returns false if it had to stop early. */
     private boolean take(Records records, int limit) {
-        long deadlineNanos = nanos.getAsLong() + MOST_NANOS_AT_ONCE;
+        long deadlineNanos = nanos.getAsLong() + MAX_NANOS_AT_ONCE;
         int found = Arrays.binarySearch(records.offsets(), 0, records.count(), nextOffset);
         for (int i = found >= 0 ? found : -1 - found; i < records.count(); i++) {
             if (known.size() >= limit) {

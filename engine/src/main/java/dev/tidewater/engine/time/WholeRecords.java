@@ -20,9 +20,9 @@ public final class WholeRecords {
     private WholeRecords() {}
 
     public static InputRecord read(Partition partition, Records records, int index) {
-        List<Header> headers = OutputRecords.headersOf(records, index, OutputRecords.MOST_INPUT_HEADERS)
+        List<Header> headers = OutputRecords.headersOf(records, index, OutputRecords.MAX_INPUT_HEADERS)
                 .orElseThrow(() -> new BadRecordException(
-                        "its headers are malformed, or more than " + OutputRecords.MOST_INPUT_HEADERS));
+                        "its headers are malformed, or more than " + OutputRecords.MAX_INPUT_HEADERS));
         long offset = records.offsets()[index];
         return new InputRecord(
                 partition.topic(),

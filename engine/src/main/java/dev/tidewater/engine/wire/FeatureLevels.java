@@ -3,11 +3,11 @@ package dev.tidewater.engine.wire;
 import java.util.Optional;
 
 /**
- * The feature levels that one build of Tidewater can run a job at, both ends included. Level 0 is the formats of commit f82a90be, and
- * level 1 those of d85756c7.
+ * The feature levels that one build of Tidewater can run a job at, both ends included. Level 0 is the formats of commit f82a90be,
+ * level 1 those of d85756c7, and level 2 those of 9d552cb60.
  */
 public record FeatureLevels(@Field(1) int min, @Field(2) int max) {
-    public static final FeatureLevels OF_THIS_BUILD = new FeatureLevels(0, 2);
+    public static final FeatureLevels OF_THIS_BUILD = new FeatureLevels(0, 3);
 
     public boolean includes(int level) {
         return min <= level && level <= max;

@@ -14,11 +14,11 @@ import java.util.stream.Stream;
 
 /** Before a move, makes one round trip over each path that the move will need. It changes nothing that a term holds. */
 final class ConnectionWarmupHandler {
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final JobTopology layout;
 
-    ConnectionWarmupHandler(TermContext facilities, JobTopology layout) {
-        this.facilities = facilities;
+    ConnectionWarmupHandler(TermContext termContext, JobTopology layout) {
+        this.termContext = termContext;
         this.layout = layout;
     }
 
@@ -26,7 +26,7 @@ final class ConnectionWarmupHandler {
         switch (request) {
             case Request.Prepare prepare -> prepare(prepare, reply);
             case Request.Greet(Address newOwner) -> {
-                facilities.ports().network().connect(newOwner);
+                termContext.ports().network().connect(newOwner);
                 reply.accept(new Response.Ready());
             }
         }
@@ -43,17 +43,17 @@ final class ConnectionWarmupHandler {
                 reply.accept(new Response.Ready());
             }
         };
-        partitions.forEach(partition -> facilities.ports().log().estimateExtent(partition, count::accept));
+        partitions.forEach(partition -> termContext.ports().log().estimateExtent(partition, count::accept));
         for (Address source : prepare.sources()) {
-            facilities.ports().network().connect(source);
-            facilities
+            termContext.ports().network().connect(source);
+            termContext
                     .exchange()
                     .call(
                             source,
-                            facilities.instance(),
-                            new Request.Greet(facilities.exchange().address()),
+                            termContext.instance(),
+                            new Request.Greet(termContext.exchange().address()),
                             Response.Ready.class,
-                            facilities.settings().introductionTimeout(),
+                            termContext.settings().introductionTimeout(),
                             count::accept);
         }
     }

@@ -16,9 +16,9 @@ import java.util.function.Supplier;
 /** A term's heartbeats, sent to the leader while it answers and to every controller when it does not. */
 final class ControllerLink {
     /** Two failure timeouts. Beats are counted and not time, since a worker that was paused could not have heard. */
-    private static final int MOST_UNANSWERED_BEATS = 12;
+    private static final int MAX_UNANSWERED_BEATS = 12;
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Loop loop;
 
     private final Supplier<Report> report;
@@ -32,9 +32,9 @@ final class ControllerLink {
     private final AtomicLong serial = new AtomicLong();
     private boolean reportScheduled;
 
-    ControllerLink(TermContext facilities, List<Address> controllers, Supplier<Report> report) {
-        this.facilities = facilities;
-        this.loop = facilities.ports().loop();
+    ControllerLink(TermContext termContext, List<Address> controllers, Supplier<Report> report) {
+        this.termContext = termContext;
+        this.loop = termContext.ports().loop();
         this.controllers = new LinkedHashSet<>(controllers);
         this.report = report;
     }
@@ -42,12 +42,12 @@ final class ControllerLink {
     void start() {
         unansweredBeats++;
         reportSoon();
-        loop.schedule(facilities.settings().heartbeatInterval(), this::start);
+        loop.schedule(termContext.settings().heartbeatInterval(), this::start);
     }
 
     /** Whether this is news for this term. An older assignment could begin again an epoch that is over. */
     boolean accept(Message.Assignment assignment) {
-        boolean isNews = assignment.admission().equals(facilities.admission()) && assignment.version() > version;
+        boolean isNews = assignment.admission().equals(termContext.admission()) && assignment.version() > version;
         if (isNews) {
             version = assignment.version();
             controllers.add(assignment.controller());
@@ -73,12 +73,12 @@ final class ControllerLink {
 
     boolean hearsLeader() {
         return loop.nanos() - heardNanos
-                < 2 * facilities.settings().heartbeatInterval().toNanos();
+                < 2 * termContext.settings().heartbeatInterval().toNanos();
     }
 
     /** Sends something that may be lost to the controller that it last heard from. */
     void tell(Message.Notice notice) {
-        leader.forEach(controller -> facilities.exchange().send(controller, notice));
+        leader.forEach(controller -> termContext.exchange().send(controller, notice));
     }
 
     void reportSoon() {
@@ -90,8 +90,8 @@ final class ControllerLink {
 
     private void send() {
         reportScheduled = false;
-        Admission admission = facilities.admission();
-        RpcEndpoint exchange = facilities.exchange();
+        Admission admission = termContext.admission();
+        RpcEndpoint exchange = termContext.exchange();
         Message.Heartbeat heartbeat = new Message.Heartbeat(
                 admission.term(),
                 admission.nonce(),
@@ -100,7 +100,7 @@ final class ControllerLink {
                 version,
                 report.get(),
                 exchange.job(),
-                unansweredBeats > MOST_UNANSWERED_BEATS);
+                unansweredBeats > MAX_UNANSWERED_BEATS);
         // A deposed leader may go on answering, so now and then all are told.
         boolean isSure = heartbeat.serial() % 3 != 0 && hearsLeader();
         (isSure ? leader : controllers).forEach(controller -> exchange.send(controller, heartbeat));

@@ -19,7 +19,7 @@ final class DiskWatch implements Disk {
     private static final String PROBE = "probe";
     private static final String TIMED = "timed";
     private static final int PIECE_BYTES = 64 << 10;
-    private static final long MOST_PROBE_BYTES = 64 << 20;
+    private static final long MAX_PROBE_BYTES = 64 << 20;
 
     private record Place(String name, long position) {}
 
@@ -99,7 +99,7 @@ final class DiskWatch implements Disk {
         try {
             disk.write(name, position, bytes, length);
         } catch (IOException e) {
-            refusedBytes.accumulateAndGet(Math.clamp(position + length, 1, MOST_PROBE_BYTES), Math::max);
+            refusedBytes.accumulateAndGet(Math.clamp(position + length, 1, MAX_PROBE_BYTES), Math::max);
             throw e;
         }
     }

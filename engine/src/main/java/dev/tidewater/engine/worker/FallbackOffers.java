@@ -17,12 +17,12 @@ final class FallbackOffers {
     private long dueNanos;
     private List<Checkpoint> ready = List.of();
 
-    FallbackOffers(TaskContext workshop, Collection<RangeTask> ranges) {
-        this.committer = workshop.committer();
+    FallbackOffers(TaskContext taskContext, Collection<RangeTask> ranges) {
+        this.committer = taskContext.committer();
         this.ranges = ranges;
-        this.loop = workshop.facilities().ports().loop();
+        this.loop = taskContext.termContext().ports().loop();
         this.intervalNanos =
-                workshop.facilities().settings().collectionInterval().toNanos();
+                taskContext.termContext().settings().collectionInterval().toNanos();
         this.dueNanos = loop.nanos();
     }
 

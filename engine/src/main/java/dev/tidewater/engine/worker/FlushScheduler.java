@@ -14,8 +14,8 @@ import java.util.Optional;
 
 /** Staggers a term's snapshots, and holds processing back when they cannot keep up with it. */
 final class FlushScheduler {
-    private static final int MOST_AT_ONCE = 2;
-    private static final int MOST_SPILLS_AT_ONCE = 4;
+    private static final int MAX_AT_ONCE = 2;
+    private static final int MAX_SPILLS_AT_ONCE = 4;
 
     /** Flushing no more than this costs only round trips, so ranges that wait for their flushes need not take turns. */
     private static final int TINY_BYTES = 4096;
@@ -23,15 +23,15 @@ final class FlushScheduler {
     private static final Comparator<RangeState> OLDEST_CHANGE_FIRST =
             Comparator.comparingLong(state -> state.upkeep().oldestChangeNanos());
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Collection<RangeTask> ranges;
     private final StoreBacklog backlog;
     private long recentBytes;
     private long journalBytesAtLastStart;
 
-    FlushScheduler(TermContext facilities, Collection<RangeTask> ranges, StoreBacklog backlog) {
+    FlushScheduler(TermContext termContext, Collection<RangeTask> ranges, StoreBacklog backlog) {
         this.backlog = backlog;
-        this.facilities = facilities;
+        this.termContext = termContext;
         this.ranges = ranges;
     }
 
@@ -46,7 +46,7 @@ final class FlushScheduler {
         for (RangeState state : open) {
             recentBytes += state.lineage().recentBytes();
         }
-        if (recentBytes > facilities.settings().snapshotJournalBytes()) {
+        if (recentBytes > termContext.settings().snapshotJournalBytes()) {
             backlog.spillOne(open, countedCommit);
         }
         open.stream().filter(this::isHeldForFlush).forEach(RangeState::onHeldForFlush);
@@ -58,11 +58,11 @@ final class FlushScheduler {
                 mostLayers = Math.max(mostLayers, state.lineage().depth(family));
             }
         }
-        boolean urgent = pressure() > 1.5 || facilities.memory().isCrowdedByWrites();
-        facilities.shelf().uploadPace().tick(mostLayers, urgent);
-        int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? Integer.MAX_VALUE : MOST_AT_ONCE;
+        boolean urgent = pressure() > 1.5 || termContext.memory().isCrowdedByWrites();
+        termContext.localFiles().uploadPace().tick(mostLayers, urgent);
+        int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? Integer.MAX_VALUE : MAX_AT_ONCE;
         for (RangeState state : open) {
-            if (running < mostAtOnce && state.upkeep().flushParked(facilities.replay()::read, urgent)) {
+            if (running < mostAtOnce && state.upkeep().flushParked(termContext.replay()::read, urgent)) {
                 running++;
             }
         }
@@ -70,10 +70,10 @@ final class FlushScheduler {
             boolean early = urgent || (running == 0 && turnIsDue(open));
             if (running < mostAtOnce && state.upkeep().snapshotIfDue(countedCommit, early, urgent)) {
                 running++;
-                journalBytesAtLastStart = facilities.tally().journalBytes;
+                journalBytesAtLastStart = termContext.counters().journalBytes;
             }
         }
-        if (facilities.memory().pressure() > 2) {
+        if (termContext.memory().pressure() > 2) {
             spill(open, countedCommit);
         }
         // What waits behind a running snapshot would otherwise wait for two, and half the memory would do nothing.
@@ -89,7 +89,7 @@ final class FlushScheduler {
         int running =
                 open.stream().mapToInt(state -> state.upkeep().runningSpills()).sum();
         for (RangeState state : open) {
-            if (running < MOST_SPILLS_AT_ONCE) {
+            if (running < MAX_SPILLS_AT_ONCE) {
                 running -= state.upkeep().runningSpills();
                 state.upkeep().spill(countedCommit, backlog.takesMore());
                 running += state.upkeep().runningSpills();
@@ -102,9 +102,9 @@ final class FlushScheduler {
      * throughput, and the more so the more ranges it has.
      */
     void startIfPressed(long countedCommit) {
-        if (facilities.memory().pressure() > 2) {
+        if (termContext.memory().pressure() > 2) {
             // Pages that a snapshot has just freed would otherwise hold ranges back until something woke them again.
-            facilities.memory().sweep();
+            termContext.memory().sweep();
         }
         if (pressure() > 2) {
             startDue(countedCommit);
@@ -123,8 +123,8 @@ final class FlushScheduler {
     private boolean turnIsDue(List<RangeState> open) {
         long changing =
                 open.stream().filter(state -> state.lineage().recentBytes() > 0).count();
-        return (facilities.tally().journalBytes - journalBytesAtLastStart) * changing
-                >= facilities.settings().snapshotJournalBytes();
+        return (termContext.counters().journalBytes - journalBytesAtLastStart) * changing
+                >= termContext.settings().snapshotJournalBytes();
     }
 
     /** A range is held back only if a snapshot or a merge of its own would free it. */
@@ -143,12 +143,12 @@ final class FlushScheduler {
     Optional<Wait> waitOf(RangeTask range) {
         return hasRoomFor(range)
                 ? Optional.empty()
-                : Optional.of(facilities.memory().pressure() > 2 ? Wait.MEMORY : Wait.STORE);
+                : Optional.of(termContext.memory().pressure() > 2 ? Wait.MEMORY : Wait.STORE);
     }
 
     private double pressure() {
         return Math.max(
-                facilities.memory().pressure(),
-                (double) recentBytes / facilities.settings().snapshotJournalBytes());
+                termContext.memory().pressure(),
+                (double) recentBytes / termContext.settings().snapshotJournalBytes());
     }
 }

@@ -31,8 +31,8 @@ import java.util.function.Supplier;
 
 /** What a term says of itself, to the controller and in its own metrics. */
 final class HeartbeatBuilder {
-    private final TaskContext workshop;
-    private final TermContext facilities;
+    private final TaskContext taskContext;
+    private final TermContext termContext;
     private final Collection<RangeTask> ranges;
     private final FlushScheduler snapshots;
     private final SavepointHandler cuts;
@@ -49,7 +49,7 @@ final class HeartbeatBuilder {
     private final TroubleLog troubleLog = new TroubleLog();
 
     HeartbeatBuilder(
-            TaskContext workshop,
+            TaskContext taskContext,
             Collection<RangeTask> ranges,
             FlushScheduler snapshots,
             SavepointHandler cuts,
@@ -59,8 +59,8 @@ final class HeartbeatBuilder {
             Scrubber scrubber,
             WorkerContext worker,
             Supplier<List<Problem>> problems) {
-        this.workshop = workshop;
-        this.facilities = workshop.facilities();
+        this.taskContext = taskContext;
+        this.termContext = taskContext.termContext();
         this.ranges = ranges;
         this.snapshots = snapshots;
         this.cuts = cuts;
@@ -72,9 +72,9 @@ final class HeartbeatBuilder {
         this.diskFault = worker.disk()::fault;
         this.unreachedInputs = worker.unreachedInputs();
         this.problems = problems;
-        this.fallbacks = new FallbackOffers(workshop, ranges);
+        this.fallbacks = new FallbackOffers(taskContext, ranges);
         this.checkups = new Checkups(
-                facilities.ports(), facilities.settings(), worker.disk(), this::waitNanos, workshop.reportSoon());
+                termContext.ports(), termContext.settings(), worker.disk(), this::waitNanos, taskContext.reportSoon());
     }
 
     void start() {
@@ -83,36 +83,37 @@ final class HeartbeatBuilder {
 
     Report forHeartbeat() {
         Report report = report(
-                workshop.pulse().sampler().takeVitals(behindMillis()),
+                taskContext.latencyLog().sampler().takeVitals(behindMillis()),
                 fallbacks.take(),
                 checkups.take(),
-                workshop.committer()
+                taskContext
+                        .committer()
                         .outputs()
-                        .takeSettledFloors(workshop.committer().recoveryPoint()));
+                        .takeSettledFloors(taskContext.committer().recoveryPoint()));
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
         report.ranges().stream()
                 .filter(RangeStatus::mayFailToRead)
                 .flatMap(status -> status.bySource().stream())
                 .filter(source -> source.reading() == RangeStatus.Reading.UNKNOWN)
-                .forEach(source ->
-                        unreachedInputs.onReadFailed(workshop.inputs().layout().locate(source.partition())));
+                .forEach(source -> unreachedInputs.onReadFailed(
+                        taskContext.inputs().layout().locate(source.partition())));
         return report;
     }
 
     TermFigures figures() {
-        Sampler sampler = workshop.pulse().sampler();
+        Sampler sampler = taskContext.latencyLog().sampler();
         return new TermFigures(
-                facilities.admission().term(),
+                termContext.admission().term(),
                 report(Optional.empty(), List.of(), Optional.empty(), List.of()),
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency(),
-                facilities.tally().committedMetrics.copy());
+                termContext.counters().committedMetrics.copy());
     }
 
     private long waitNanos() {
-        long now = facilities.ports().loop().nanos();
-        long unpublishedNanos = workshop.committer().unpublishedNanos();
+        long now = termContext.ports().loop().nanos();
+        long unpublishedNanos = taskContext.committer().unpublishedNanos();
         return ranges.stream()
                 .flatMap(range -> range.whileOpen().stream())
                 .mapToLong(range ->
@@ -123,12 +124,12 @@ final class HeartbeatBuilder {
 
     /** An event waits for its commit, and then to be published. If both waits are long, they are one stall that is seen twice. */
     private long inTurn(long firstNanos, long secondNanos) {
-        long shortNanos = facilities.settings().heartbeatInterval().toNanos();
+        long shortNanos = termContext.settings().heartbeatInterval().toNanos();
         return Math.min(firstNanos + secondNanos, Math.max(firstNanos, secondNanos) + shortNanos);
     }
 
     private long behindMillis() {
-        long now = facilities.ports().loop().wallMillis();
+        long now = termContext.ports().loop().wallMillis();
         return ranges.stream().mapToLong(range -> range.behindMillis(now)).max().orElse(0);
     }
 
@@ -137,13 +138,13 @@ final class HeartbeatBuilder {
             List<Checkpoint> stored,
             Optional<Checkup> checkup,
             List<TopicFloors> settledFloors) {
-        Committer committer = workshop.committer();
+        Committer committer = taskContext.committer();
         List<Checkpoint> released = ranges.stream()
                 .flatMap(range -> range.unloggedClosing().stream())
                 .toList();
         TermOutputs outputs = committer.outputs();
         List<PendingOutputs> pending = outputs.unloggedPending();
-        DiskCache disk = facilities.shelf().cache();
+        DiskCache disk = termContext.localFiles().cache();
         return new Report(
                 stance.get(),
                 committer.restatement(),
@@ -157,12 +158,12 @@ final class HeartbeatBuilder {
                                         .stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
-                facilities
-                        .tally()
-                        .toCounters(facilities.memory().usedBytes(), disk.capacityBytes(), disk.leftOutBytes()),
+                termContext
+                        .counters()
+                        .toCounters(termContext.memory().usedBytes(), disk.capacityBytes(), disk.leftOutBytes()),
                 problems.get(),
                 vitals,
-                workshop.skips().skippedTimers(),
+                taskContext.skips().skippedTimers(),
                 guard.check(),
                 Optional.of(scrubber.status()),
                 committer.isThrottled(),
@@ -188,7 +189,7 @@ final class HeartbeatBuilder {
                 ranges.stream()
                         .flatMap(RangeTask::unrecordedKeySchemas)
                         .distinct()
-                        .filter(_ -> facilities.features().has(Feature.RECORDED_KEY_IDS))
+                        .filter(_ -> termContext.features().has(Feature.RECORDED_KEY_IDS))
                         .toList(),
                 backlog.isEndless(),
                 idleness.ofTerm(),
@@ -197,8 +198,8 @@ final class HeartbeatBuilder {
     }
 
     private List<Integer> leftoverFiles() {
-        return ranges.isEmpty() && facilities.features().has(Feature.LEFTOVER_FILES)
-                ? facilities.shelf().leftovers().stream()
+        return ranges.isEmpty() && termContext.features().has(Feature.LEFTOVER_FILES)
+                ? termContext.localFiles().leftovers().stream()
                         .map(Report::hashOfFile)
                         .toList()
                 : List.of();
@@ -206,14 +207,15 @@ final class HeartbeatBuilder {
 
     private List<Demand> demands() {
         return ranges.stream()
-                .filter(_ -> facilities.features().has(Feature.DEMAND))
+                .filter(_ -> termContext.features().has(Feature.DEMAND))
                 .flatMap(range -> range.whileOpen().flatMap(RangeProcessor::demand).stream())
                 .toList();
     }
 
     /** What keeps a range from its turn in the term's step says more than what it would do next. */
     Optional<Wait> waitOf(RangeTask range, Optional<Wait> next) {
-        return next.map(own -> workshop.committer()
+        return next.map(own -> taskContext
+                .committer()
                 .waitsFor(range.epoch())
                 .or(() -> snapshots.waitOf(range))
                 .orElse(cuts.waitOf(range).orElse(own)));

@@ -32,7 +32,7 @@ final class JobIdleness {
 
     JobIdleness(TermContext context, Collection<RangeTask> ranges, ControllerLink link) {
         this.loop = context.ports().loop();
-        this.counters = context.tally();
+        this.counters = context.counters();
         this.ranges = ranges;
         this.link = link;
         this.idleAfterNanos =

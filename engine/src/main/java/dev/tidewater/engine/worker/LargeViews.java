@@ -18,8 +18,8 @@ final class LargeViews {
     /** How long a view may load with no reader, and how long its refusal is kept. */
     static final Duration LIFETIME = Duration.ofMinutes(2);
 
-    private static final int MOST_LOADING = 4;
-    private static final int MOST_REFUSALS = 64;
+    private static final int MAX_LOADING = 4;
+    private static final int MAX_REFUSALS = 64;
 
     private record Key(String stage, ByteBuffer bytes) {
         static Key of(Request.Read read) {
@@ -39,7 +39,7 @@ final class LargeViews {
 
     /** Returns whether a read may go on with no reader. If so, {@link #onStopped} must follow. */
     boolean admit(Request.Read read) {
-        return read.cells().isEmpty() && loading.size() < MOST_LOADING && loading.add(Key.of(read));
+        return read.cells().isEmpty() && loading.size() < MAX_LOADING && loading.add(Key.of(read));
     }
 
     void onStopped(Request.Read read) {
@@ -49,7 +49,7 @@ final class LargeViews {
     void onRefused(Request.Read read, String why) {
         if (read.cells().isEmpty()) {
             refusals.putLast(Key.of(read), new Refusal(why, loop.nanos()));
-            if (refusals.size() > MOST_REFUSALS) {
+            if (refusals.size() > MAX_REFUSALS) {
                 refusals.pollFirstEntry();
             }
         }

@@ -41,7 +41,7 @@ final class LongWaitLog {
     private record Totals(
             long nanos, long idleNanos, long cpuNanos, long events, long misses, long fetches, long storeReads) {}
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final Collection<RangeTask> ranges;
     private final Function<RangeTask, Optional<Wait>> waitOf;
     private final Map<Epoch, Map<Wait, Integer>> ticksByCause = new HashMap<>();
@@ -52,8 +52,8 @@ final class LongWaitLog {
     private long troubleSinceNanos;
     private long nextLineNanos = Long.MIN_VALUE / 2;
 
-    LongWaitLog(TaskContext workshop, Collection<RangeTask> ranges, Function<RangeTask, Optional<Wait>> waitOf) {
-        this.workshop = workshop;
+    LongWaitLog(TaskContext taskContext, Collection<RangeTask> ranges, Function<RangeTask, Optional<Wait>> waitOf) {
+        this.taskContext = taskContext;
         this.ranges = ranges;
         this.waitOf = waitOf;
     }
@@ -90,7 +90,7 @@ final class LongWaitLog {
 
     private long waitedNanos(RangeTask range, long nowNanos) {
         long unpublishedNanos =
-                range.whileOpen().isPresent() ? workshop.committer().unpublishedNanos() : 0;
+                range.whileOpen().isPresent() ? taskContext.committer().unpublishedNanos() : 0;
         return range.waitedNanos(nowNanos) + unpublishedNanos;
     }
 
@@ -117,16 +117,16 @@ final class LongWaitLog {
     }
 
     private Totals totals(long nowNanos) {
-        Loop loop = workshop.facilities().ports().loop();
-        TermCounters tally = workshop.facilities().tally();
+        Loop loop = taskContext.termContext().ports().loop();
+        TermCounters counters = taskContext.termContext().counters();
         return new Totals(
                 nowNanos,
                 loop.idleNanos(),
                 loop.cpuNanos(),
-                tally.events,
-                tally.misses,
-                tally.firstTouchFetches,
-                workshop.facilities().shelf().files().storeReads());
+                counters.events,
+                counters.misses,
+                counters.firstTouchFetches,
+                taskContext.termContext().localFiles().files().storeReads());
     }
 
     private String workBetween(Totals before, Totals after) {
@@ -142,7 +142,7 @@ final class LongWaitLog {
                 after.misses() - before.misses(),
                 after.fetches() - before.fetches(),
                 after.storeReads() - before.storeReads(),
-                Amounts.bytes(workshop.facilities().pacer().recentBytesPerSecond()));
+                Amounts.bytes(taskContext.termContext().throttle().recentBytesPerSecond()));
     }
 
     private static String shares(Map<Wait, Integer> ticks) {

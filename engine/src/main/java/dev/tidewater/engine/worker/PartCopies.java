@@ -41,23 +41,23 @@ final class PartCopies {
 
     private record Name(SavepointId savepoint, Epoch epoch) {}
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Map<Name, Part> parts = new LinkedHashMap<>();
     private @Nullable Part inHand;
     private long askedNanos;
 
-    PartCopies(TermContext facilities) {
-        this.facilities = facilities;
+    PartCopies(TermContext termContext) {
+        this.termContext = termContext;
     }
 
     Response serve(Request.CopyParts request) {
-        askedNanos = facilities.ports().loop().nanos();
+        askedNanos = termContext.ports().loop().nanos();
         keepOnly(request.parts().stream()
                 .map(part -> new Name(request.savepoint(), part.epoch()))
                 .collect(Collectors.toSet()));
         PoolCopies pool = new PoolCopies(
-                facilities.ports(),
-                () -> facilities.shelf().newName(request.savepoint().instanceInPool()));
+                termContext.ports(),
+                () -> termContext.localFiles().newName(request.savepoint().instanceInPool()));
         pool.addAll(request.pooled());
         Optional<PoolCopies> shared = Optional.of(pool).filter(_ -> request.incremental());
         for (Checkpoint source : request.parts()) {
@@ -70,9 +70,9 @@ final class PartCopies {
     }
 
     void tick() {
-        long patienceNanos =
-                TIMEOUTS_UNTIL_FORSAKEN * facilities.settings().failureTimeout().toNanos();
-        if (!parts.isEmpty() && facilities.ports().loop().nanos() - askedNanos > patienceNanos) {
+        long patienceNanos = TIMEOUTS_UNTIL_FORSAKEN
+                * termContext.settings().failureTimeout().toNanos();
+        if (!parts.isEmpty() && termContext.ports().loop().nanos() - askedNanos > patienceNanos) {
             close();
         }
     }
@@ -85,8 +85,8 @@ final class PartCopies {
     private Part begin(Name name, Checkpoint source, Optional<PoolCopies> pool) {
         Part part = new Part(
                 new ManifestRewrite(
-                        facilities.ports().loop(),
-                        facilities.shelf(),
+                        termContext.ports().loop(),
+                        termContext.localFiles(),
                         pool.isPresent()
                                 ? name.savepoint().instanceInPool()
                                 : name.savepoint().instance(),
@@ -96,7 +96,7 @@ final class PartCopies {
         for (int i = 0; i < part.spanCount; i++) {
             int index = i;
             Span span = source.spans().get(i);
-            facilities.replay().read(span, sections -> {
+            termContext.replay().read(span, sections -> {
                 part.spans.put(index, new LsmMaintenance.Inherited(span.slice(), sections));
                 copyNext();
             });

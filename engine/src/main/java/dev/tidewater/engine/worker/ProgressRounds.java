@@ -52,7 +52,7 @@ final class ProgressRounds {
         this.idleness = idleness;
         this.context = context;
         this.joins = context.stages().joins();
-        this.loop = context.facilities().ports().loop();
+        this.loop = context.termContext().ports().loop();
         this.ranges = ranges;
         this.link = link;
         this.lastRoundNanos = loop.nanos();
@@ -104,8 +104,8 @@ final class ProgressRounds {
         wishNanos = Math.max(shortestNanos, isRenewal ? Math.min(2 * wishNanos, MAX_WISH_NANOS) : 0);
         wantedUntilNanos = Math.max(wantedUntilNanos, now + wishNanos);
         link.tell(new Message.ProgressWanted(
-                context.facilities().instance(),
-                context.facilities().exchange().address(),
+                context.termContext().instance(),
+                context.termContext().exchange().address(),
                 joins.clock().nowMillis(),
                 Math.max(1, Duration.ofNanos(wishNanos).toMillis())));
     }
@@ -127,7 +127,7 @@ final class ProgressRounds {
         long idleMarksNanos = idleness.ofJob().isPresent()
                 ? JobIdleness.MARK_INTERVAL.toNanos()
                 : TIMEOUTS_PER_IDLE_MARKS
-                        * context.facilities().settings().failureTimeout().toNanos();
+                        * context.termContext().settings().failureTimeout().toNanos();
         boolean isWanted = !isIdle(lastRoundNanos) || lastRoundNanos - lastWantedNanos >= idleMarksNanos;
         if (isWanted) {
             lastWantedNanos = lastRoundNanos;
@@ -135,7 +135,7 @@ final class ProgressRounds {
         isRoundOwed = false;
         for (RangeTask range : ranges) {
             if (range.whileOpen().map(RangeProcessor::progress).orElse(null) instanceof ConfirmedEnds ends) {
-                ends.ask(context.facilities().ports(), context.inputs().layout(), isWanted, context.wake());
+                ends.ask(context.termContext().ports(), context.inputs().layout(), isWanted, context.wake());
             }
         }
     }

@@ -38,12 +38,12 @@ import java.util.function.Consumer;
  * pin, and the answers that wait.
  */
 final class QueryHandler {
-    private static final int MOST_WAITING = 10_000;
-    private static final long MOST_WAITING_BYTES = 32 << 20;
-    private static final long LEAST_PINNED_LIMIT = 64 << 20;
+    private static final int MAX_WAITING = 10_000;
+    private static final long MAX_WAITING_BYTES = 32 << 20;
+    private static final long MIN_PINNED_LIMIT = 64 << 20;
 
     /** Nobody knows the size of a value before it is loaded, and it may be megabytes. */
-    private static final int MOST_LOADS = 8;
+    private static final int MAX_LOADS = 8;
 
     /** A load that takes longer gives up its place, so that one range's trouble does not stop the reads of the others. */
     private static final Duration LOAD_TURN = Duration.ofMillis(250);
@@ -75,7 +75,7 @@ final class QueryHandler {
         }
     }
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final Loop loop;
     private final Collection<RangeTask> ranges;
     private final long mostPinnedBytes;
@@ -86,13 +86,13 @@ final class QueryHandler {
     private long waitingBytes;
     private long pinnedBytes;
 
-    QueryHandler(TaskContext workshop, Collection<RangeTask> ranges) {
-        this.workshop = workshop;
-        this.loop = workshop.facilities().ports().loop();
+    QueryHandler(TaskContext taskContext, Collection<RangeTask> ranges) {
+        this.taskContext = taskContext;
+        this.loop = taskContext.termContext().ports().loop();
         this.ranges = ranges;
         this.largeViews = new LargeViews(loop);
         this.mostPinnedBytes =
-                Math.max(LEAST_PINNED_LIMIT, workshop.facilities().settings().cacheBytes() / 4);
+                Math.max(MIN_PINNED_LIMIT, taskContext.termContext().settings().cacheBytes() / 4);
     }
 
     void serve(Request.Read read, Consumer<Response> reply) {
@@ -105,7 +105,8 @@ final class QueryHandler {
             return;
         }
         Request.Read read = reading.request;
-        int partition = workshop.stages()
+        int partition = taskContext
+                .stages()
                 .named(read.stage())
                 .map(call -> call.partitionOf(read.key()))
                 .orElse(-1);
@@ -116,15 +117,15 @@ final class QueryHandler {
                 .findFirst();
         if (owner.isEmpty()) {
             decline(reading, "the key's range is changing hands");
-        } else if (waiting >= MOST_WAITING
-                || waitingBytes >= MOST_WAITING_BYTES
-                || owner.get().state().cache().loadsInFlight() >= MOST_WAITING) {
+        } else if (waiting >= MAX_WAITING
+                || waitingBytes >= MAX_WAITING_BYTES
+                || owner.get().state().cache().loadsInFlight() >= MAX_WAITING) {
             decline(reading, "too many reads are waiting");
         } else {
             // It pins again what it still needs, before anything can be evicted.
             unpin(reading);
             reading.pins.removeLimit();
-            evaluate(owner.get(), workshop.stages().of(partition), reading);
+            evaluate(owner.get(), taskContext.stages().of(partition), reading);
         }
     }
 
@@ -133,7 +134,7 @@ final class QueryHandler {
         RangeCache cache = owner.state().cache();
         CachedKey key = cache.key(read.key());
         if (read.cells().isPresent()) {
-            long nowMillis = workshop.stages().clock().nowMillis();
+            long nowMillis = taskContext.stages().clock().nowMillis();
             long watermark = owner.committedWatermarkOf(key.hash());
             Selection cells = read.cells().get();
             if (isUnreadable(call.stage(), cells)) {
@@ -157,9 +158,9 @@ final class QueryHandler {
             return;
         }
         int partition = call.partitionOf(read.key());
-        Optional<String> objection = workshop.skips().isEmpty()
+        Optional<String> objection = taskContext.skips().isEmpty()
                 ? Optional.empty()
-                : workshop.skips().objectionToView(workshop.stages().siteOfView(partition, read.key()));
+                : taskContext.skips().objectionToView(taskContext.stages().siteOfView(partition, read.key()));
         if (objection.isPresent()) {
             decline(reading, objection.get());
             return;
@@ -184,12 +185,13 @@ final class QueryHandler {
 
     private void view(RangeProcessor owner, JobCall<?, ?> call, CachedKey key, Reading reading) {
         RangeCache cache = owner.state().cache();
-        long nowMillis = workshop.stages().clock().nowMillis();
+        long nowMillis = taskContext.stages().clock().nowMillis();
         long watermark = owner.committedWatermarkOf(key.hash());
         int partition = call.partitionOf(key.bytes());
         call.serve(owner.undeclared());
-        workshop.running().enterView(partition, key.bytes());
-        switch (workshop.running()
+        taskContext.running().enterView(partition, key.bytes());
+        switch (taskContext
+                .running()
                 .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
             case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
@@ -232,7 +234,7 @@ final class QueryHandler {
                             + " MiB of this key's state; read that by name, a page at a time");
         } else if (pinnedBytes > mostPinnedBytes) {
             decline(reading, largeViews.recentRefusal(reading.request).orElse("too many reads are waiting"));
-        } else if (loads.size() >= MOST_LOADS) {
+        } else if (loads.size() >= MAX_LOADS) {
             awaitingTurn.add(reading);
         } else {
             Object load = new Object();
@@ -244,14 +246,14 @@ final class QueryHandler {
                 attempt(reading);
                 endTurn(load);
                 // Only a step evicts.
-                workshop.wake().run();
+                taskContext.wake().run();
             });
         }
     }
 
     private void endTurn(Object load) {
         loads.remove(load);
-        while (loads.size() < MOST_LOADS && !awaitingTurn.isEmpty()) {
+        while (loads.size() < MAX_LOADS && !awaitingTurn.isEmpty()) {
             Reading next = awaitingTurn.iterator().next();
             awaitingTurn.remove(next);
             attempt(next);
@@ -260,13 +262,14 @@ final class QueryHandler {
 
     private void answer(RangeProcessor owner, CachedKey key, Optional<byte[]> view, Reading reading) {
         boolean allowStale = reading.request.allowStale();
-        boolean atOnce = allowStale && key.lastCommit() <= workshop.committer().counted();
+        boolean atOnce =
+                allowStale && key.lastCommit() <= taskContext.committer().counted();
         ReadAnswer answer = owner.answer(view, key.hash(), atOnce);
         int bytes = answer.bytes();
-        if (bytes > ReadAnswer.MOST_BYTES) {
+        if (bytes > ReadAnswer.MAX_BYTES) {
             refuse(
                     reading,
-                    "the view of this key has " + bytes + " bytes, and the limit is " + ReadAnswer.MOST_BYTES
+                    "the view of this key has " + bytes + " bytes, and the limit is " + ReadAnswer.MAX_BYTES
                             + "; read its state by name, a page at a time");
             return;
         }
@@ -281,18 +284,18 @@ final class QueryHandler {
             if (bytes > ReadAnswer.SMALL_BYTES) {
                 // The network holds it now.
                 waitingBytes += bytes;
-                loop.schedule(workshop.facilities().settings().commitInterval(), () -> waitingBytes -= bytes);
+                loop.schedule(taskContext.termContext().settings().commitInterval(), () -> waitingBytes -= bytes);
             }
             return;
         }
         waiting++;
         waitingBytes += bytes;
-        workshop.committer().afterNextCommit(() -> {
+        taskContext.committer().afterNextCommit(() -> {
             waiting--;
             waitingBytes -= bytes;
             reply.accept(new Response.Value(answer));
         });
-        workshop.wake().run();
+        taskContext.wake().run();
     }
 
     private void onTimeUp(Reading reading) {

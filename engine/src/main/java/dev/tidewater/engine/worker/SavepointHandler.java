@@ -44,7 +44,7 @@ final class SavepointHandler {
 
     private record Waiting(Request.Cut request, Consumer<Response> reply) {}
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final Map<Epoch, RangeTask> ranges;
     private final List<Waiting> waiting = new ArrayList<>();
 
@@ -60,8 +60,8 @@ final class SavepointHandler {
 
     private IntPredicate isOfStoppedStage = _ -> false;
 
-    SavepointHandler(TaskContext workshop, Map<Epoch, RangeTask> ranges) {
-        this.workshop = workshop;
+    SavepointHandler(TaskContext taskContext, Map<Epoch, RangeTask> ranges) {
+        this.taskContext = taskContext;
         this.ranges = ranges;
     }
 
@@ -80,7 +80,7 @@ final class SavepointHandler {
         Waiting cut = new Waiting(request, reply);
         waiting.add(cut);
         afterTimeout(request, () -> waiting.remove(cut));
-        workshop.wake().run();
+        taskContext.wake().run();
     }
 
     /** A leader that has been replaced resumes nothing, and its timeouts may be long. */
@@ -163,7 +163,7 @@ final class SavepointHandler {
             afterTimeout(request, () -> end(request.attempt()));
         }
         boolean holdsRecords = holdingsOf(request).contains(Holding.SOME);
-        Committer committer = workshop.committer();
+        Committer committer = taskContext.committer();
         committer.afterNextCommit(() -> {
             // Only one commit is in flight at a time, so just now the last that was sealed is the last that counts.
             List<Checkpoint> parts = request.ranges().stream()
@@ -203,11 +203,11 @@ final class SavepointHandler {
         if (ended.add(attempt) && ended.size() > REMEMBERED_ATTEMPTS) {
             ended.removeFirst();
         }
-        workshop.wake().run();
+        taskContext.wake().run();
         return pauses.remove(attempt) != null;
     }
 
     private void afterTimeout(Request.Cut request, Runnable action) {
-        workshop.facilities().ports().loop().schedule(Duration.ofMillis(request.timeoutMillis()), action);
+        taskContext.termContext().ports().loop().schedule(Duration.ofMillis(request.timeoutMillis()), action);
     }
 }

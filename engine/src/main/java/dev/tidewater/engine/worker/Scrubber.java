@@ -41,7 +41,7 @@ final class Scrubber {
     /** No run is read more often, and most are merged away before their first turn. */
     private static final int COLLECTIONS_PER_ROUND = 60;
 
-    private static final int MOST_REPORTED = 64;
+    private static final int MAX_REPORTED = 64;
 
     /** One layer's place in the rounds. */
     private final class Turn {
@@ -67,16 +67,16 @@ final class Scrubber {
         }
     }
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Ports ports;
     private final Supplier<Restatement> restatement;
     private final BooleanSupplier isMoving;
     private final Map<SstView, Turn> turns = new LinkedHashMap<>();
     private List<Checkpoint> known = List.of();
 
-    Scrubber(TermContext facilities, Supplier<Restatement> restatement, BooleanSupplier isMoving) {
-        this.facilities = facilities;
-        this.ports = facilities.ports();
+    Scrubber(TermContext termContext, Supplier<Restatement> restatement, BooleanSupplier isMoving) {
+        this.termContext = termContext;
+        this.ports = termContext.ports();
         this.restatement = restatement;
         this.isMoving = isMoving;
     }
@@ -91,9 +91,9 @@ final class Scrubber {
         return new ScrubStatus(
                 Stream.concat(
                                 turns.values().stream().flatMap(turn -> turn.damage.stream()),
-                                facilities.shelf().downloads().damage())
+                                termContext.localFiles().downloads().damage())
                         .distinct()
-                        .limit(MOST_REPORTED)
+                        .limit(MAX_REPORTED)
                         .toList(),
                 turns.values().stream().anyMatch(turn -> turn.unread));
     }
@@ -146,7 +146,7 @@ final class Scrubber {
 
     /** Only after the store's copy has been found good, since that is what replaces a bad one. */
     private void readDisk(Turn turn) {
-        SstFiles files = facilities.shelf().files();
+        SstFiles files = termContext.localFiles().files();
         if (!files.isLocal(turn.layer)) {
             turn.beginNextRound();
             start();
@@ -169,13 +169,13 @@ final class Scrubber {
 
     private boolean isOwn(SstView layer) {
         return SstName.parse(layer.run().name())
-                .filter(name -> name.instance().equals(facilities.instance())
-                        && name.writer().equals(facilities.admission().term()))
+                .filter(name -> name.instance().equals(termContext.instance())
+                        && name.writer().equals(termContext.admission().term()))
                 .isPresent();
     }
 
     private long nanosAfter(int collections) {
         return ports.loop().nanos()
-                + collections * facilities.settings().collectionInterval().toNanos();
+                + collections * termContext.settings().collectionInterval().toNanos();
     }
 }

@@ -47,7 +47,7 @@ final class StoreRepairer {
     private final Collection<RangeTask> ranges;
     private final long hopefulUntilNanos;
     private final int blockBytes;
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
     private final Supplier<Restatement> restatement;
     private final Set<String> leftovers;
     private final Deque<SstFile> waiting = new ArrayDeque<>();
@@ -58,23 +58,23 @@ final class StoreRepairer {
     private int noticesWhileFull;
 
     StoreRepairer(
-            TermContext facilities,
+            TermContext termContext,
             List<String> leftovers,
             Collection<RangeTask> ranges,
             Supplier<Restatement> restatement) {
-        this.ports = facilities.ports();
+        this.ports = termContext.ports();
         this.ranges = ranges;
         this.hopefulUntilNanos = ports.loop().nanos()
                 + DEADLINES_TO_GET_RANGES_BACK
-                        * facilities.settings().moveDeadline().toNanos();
-        this.blockBytes = facilities.settings().blockBytes();
-        this.shelf = facilities.shelf();
+                        * termContext.settings().moveDeadline().toNanos();
+        this.blockBytes = termContext.settings().blockBytes();
+        this.localFiles = termContext.localFiles();
         this.restatement = restatement;
-        shelf.cache().alwaysKeep(name -> lostNames.contains(name) || inRepair.equals(Optional.of(name)));
-        this.leftovers = shelf.leftovers();
+        localFiles.cache().alwaysKeep(name -> lostNames.contains(name) || inRepair.equals(Optional.of(name)));
+        this.leftovers = localFiles.leftovers();
         this.leftovers.addAll(leftovers);
-        this.leftovers.forEach(shelf::hold);
-        this.leftovers.forEach(shelf.files()::markUnchecked);
+        this.leftovers.forEach(localFiles::hold);
+        this.leftovers.forEach(localFiles.files()::markUnchecked);
     }
 
     /** A range holds its own files once it has begun. */
@@ -88,26 +88,26 @@ final class StoreRepairer {
         List<SstFile> lost = Stream.concat(missing.stream(), damage.stream().map(Damage::run))
                 .distinct()
                 .toList();
-        long refused = shelf.refusedWrites();
-        noticesWhileFull = refused > refusedWrites || shelf.cache().leftOutBytes() > 0 ? noticesWhileFull + 1 : 0;
+        long refused = localFiles.refusedWrites();
+        noticesWhileFull = refused > refusedWrites || localFiles.cache().leftOutBytes() > 0 ? noticesWhileFull + 1 : 0;
         refusedWrites = refused;
         // The reading can take hours, for which a disk that stays full would hold up its ranges.
         boolean mayBeNeeded = scrub.unread() || mayGetRangesBack();
         if (lost.isEmpty() && (!mayBeNeeded || noticesWhileFull >= NOTICES_UNTIL_FULL)) {
-            leftovers.forEach(shelf::release);
+            leftovers.forEach(localFiles::release);
             leftovers.clear();
         }
         lostNames = lost.stream().map(SstFile::name).collect(Collectors.toSet());
-        shelf.toRewrite().retainAll(lostNames);
+        localFiles.toRewrite().retainAll(lostNames);
         waiting.clear();
-        lost.stream().filter(run -> !shelf.isBeingDeleted(run.name())).forEach(waiting::add);
+        lost.stream().filter(run -> !localFiles.isBeingDeleted(run.name())).forEach(waiting::add);
         repairNext();
     }
 
     private void repairNext() {
         while (inRepair.isEmpty() && !waiting.isEmpty()) {
             SstFile run = waiting.removeFirst();
-            if (leftovers.contains(run.name()) || shelf.files().isLocal(new SstView(run, run.slice()))) {
+            if (leftovers.contains(run.name()) || localFiles.files().isLocal(new SstView(run, run.slice()))) {
                 repair(run);
             } else {
                 rewrite(run);
@@ -116,18 +116,18 @@ final class StoreRepairer {
     }
 
     private void rewrite(SstFile run) {
-        if (shelf.isHeld(run.name()) && shelf.toRewrite().add(run.name())) {
+        if (localFiles.isHeld(run.name()) && localFiles.toRewrite().add(run.name())) {
             ports.witness().saw(CoverageMark.LOST_RUN_REWRITTEN);
         }
     }
 
     private void repair(SstFile run) {
         inRepair = Optional.of(run.name());
-        shelf.hold(run.name());
+        localFiles.hold(run.name());
         SstView whole = new SstView(run, run.slice());
         List<SstView> ownParts = restatement.get().checkpoints().stream()
                 .flatMap(checkpoint -> checkpoint.layers().stream())
-                .filter(layer -> layer.run().equals(run) && !shelf.files().isLocal(layer))
+                .filter(layer -> layer.run().equals(run) && !localFiles.files().isLocal(layer))
                 .toList();
         Optional<Damage> known =
                 damage.stream().filter(it -> it.run().equals(run)).findFirst();
@@ -153,11 +153,11 @@ final class StoreRepairer {
                                             ? CoverageMark.LOST_RUN_UPLOADED_AFTER_RESTART
                                             : CoverageMark.LOST_RUN_UPLOADED);
                 } else {
-                    intact.forEach(shelf.files()::markLocal);
+                    intact.forEach(localFiles.files()::markLocal);
                     rewrite(run);
                 }
             }
-            shelf.release(run.name());
+            localFiles.release(run.name());
             inRepair = Optional.empty();
             repairNext();
         });

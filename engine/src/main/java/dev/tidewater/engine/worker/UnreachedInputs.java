@@ -15,7 +15,7 @@ import java.util.Set;
  * that a worker which has lost its ranges to a cut is not given them again.
  */
 final class UnreachedInputs {
-    private static final int MOST_PROBED = 16;
+    private static final int MAX_PROBED = 16;
 
     private final Ports ports;
     private final Settings settings;
@@ -28,7 +28,7 @@ final class UnreachedInputs {
     }
 
     void onReadFailed(Partition input) {
-        if (probed.size() < MOST_PROBED && probed.add(input)) {
+        if (probed.size() < MAX_PROBED && probed.add(input)) {
             probeLater(input);
         }
     }

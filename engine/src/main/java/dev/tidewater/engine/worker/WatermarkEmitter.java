@@ -35,12 +35,12 @@ final class WatermarkEmitter {
     /** Rounds are further apart for wide topics, so that marks cost a worker at most a thousand batches a second in each. */
     private static final long NANOS_PER_PARTITION = 1_000_000;
 
-    private static final int MOST_BYTES_AT_ONCE = 256 << 10;
+    private static final int MAX_BYTES_AT_ONCE = 256 << 10;
 
     /** What a part of a large round costs in time until the next, which makes 700 KB a second for each topic. Restatements add a quarter. */
     private static final long NANOS_PER_BYTE = 1_430;
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final Collection<RangeTask> ranges;
     private final SavepointHandler cuts;
     private final JobIdleness idleness;
@@ -95,7 +95,7 @@ final class WatermarkEmitter {
     }
 
     WatermarkEmitter(
-            TaskContext workshop,
+            TaskContext taskContext,
             Job job,
             JobTopology layout,
             Collection<RangeTask> ranges,
@@ -103,24 +103,24 @@ final class WatermarkEmitter {
             JobIdleness idleness) {
         this.idleness = idleness;
         this.cuts = cuts;
-        this.workshop = workshop;
+        this.taskContext = taskContext;
         this.ranges = ranges;
-        this.repeatNanos = workshop.facilities().settings().failureTimeout().toNanos() / 2;
+        this.repeatNanos = taskContext.termContext().settings().failureTimeout().toNanos() / 2;
         for (int i = 0; i < job.stages().size(); i++) {
             Stage<?, ?> stage = job.stages().get(i);
             if (stage.isInternal() && job.hasEventTime(stage)) {
                 boolean isAwaited = layout.inputs().stream().skip(i).anyMatch(JobTopology.Input::timers);
                 feeds.add(new Feed(
                         Kind.WATERMARK,
-                        workshop.stages().sendersTo(stage),
+                        taskContext.stages().sendersTo(stage),
                         layout.inputs().get(i),
                         isAwaited,
                         nanos()));
             }
-            if (stage.isInternal() && workshop.stages().joins().involves(i)) {
+            if (stage.isInternal() && taskContext.stages().joins().involves(i)) {
                 feeds.add(new Feed(
                         Kind.PROGRESS,
-                        workshop.stages().sendersTo(stage),
+                        taskContext.stages().sendersTo(stage),
                         layout.inputs().get(i),
                         true,
                         nanos()));
@@ -134,7 +134,7 @@ final class WatermarkEmitter {
             if (feed.kind == Kind.PROGRESS
                     && nanos() - feed.sentNanos >= sealingPauseNanos(feed)
                     && isNews(feed, marksFor(feed))) {
-                workshop.committer().commitSoon();
+                taskContext.committer().commitSoon();
             }
         }
     }
@@ -149,7 +149,7 @@ final class WatermarkEmitter {
     }
 
     private long sealingPauseNanos(Feed feed) {
-        return NANOS_PER_PARTITION * workshop.draft().countUnwrittenPartitions(feed.input.topic());
+        return NANOS_PER_PARTITION * taskContext.draft().countUnwrittenPartitions(feed.input.topic());
     }
 
     /** A reader that has just moved knows nothing, so even watermarks that have not changed are repeated. A join asks for what it lacks. */
@@ -179,10 +179,10 @@ final class WatermarkEmitter {
     private void sendAfter(long pauseNanos, Feed feed, boolean mayAddTwice) {
         long sinceNanos = nanos() - feed.sentNanos;
         // When commits are slow, a round every tenth of a second would take up much of each.
-        boolean isInDraft = feed.sentInCommit == workshop.draft().number();
+        boolean isInDraft = feed.sentInCommit == taskContext.draft().number();
         boolean isMidway = feed.nextPartition > 0;
         boolean isDue = (isMidway || sinceNanos >= pauseNanos) && nanos() - feed.nextPartNanos >= 0;
-        if (isDue && (mayAddTwice || !isInDraft) && workshop.committer().hasRoom()) {
+        if (isDue && (mayAddTwice || !isInDraft) && taskContext.committer().hasRoom()) {
             List<RangeWatermark> marks = marksFor(feed);
             if (isNews(feed, marks)) {
                 send(feed, marks);
@@ -209,10 +209,10 @@ final class WatermarkEmitter {
         byte[] record = feed.kind.encode(marks);
         int partitions = feed.input.partitions();
         int from = feed.nextPartition;
-        int until = Math.min(partitions, from + Math.max(1, MOST_BYTES_AT_ONCE / record.length));
-        workshop.draft().addToPartitions(feed.input.topic(), from, until, record);
-        workshop.committer().commitSoon();
-        feed.sentInCommit = workshop.draft().number();
+        int until = Math.min(partitions, from + Math.max(1, MAX_BYTES_AT_ONCE / record.length));
+        taskContext.draft().addToPartitions(feed.input.topic(), from, until, record);
+        taskContext.committer().commitSoon();
+        feed.sentInCommit = taskContext.draft().number();
         feed.nextPartition = until % partitions;
         if (until - from < partitions) {
             feed.nextPartNanos = nanos() + NANOS_PER_BYTE * (until - from) * record.length;
@@ -226,11 +226,11 @@ final class WatermarkEmitter {
     private long roundNanos(Feed feed) {
         return Math.max(
                 COMMITS_PER_ROUND
-                        * workshop.facilities().settings().commitInterval().toNanos(),
+                        * taskContext.termContext().settings().commitInterval().toNanos(),
                 NANOS_PER_PARTITION * feed.input.partitions());
     }
 
     private long nanos() {
-        return workshop.facilities().ports().loop().nanos();
+        return taskContext.termContext().ports().loop().nanos();
     }
 }

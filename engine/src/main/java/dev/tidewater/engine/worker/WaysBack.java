@@ -38,10 +38,10 @@ final class WaysBack {
     private final Map<Epoch, Integer> notices = new HashMap<>();
     private boolean ending;
 
-    WaysBack(TermContext facilities, Committer committer, Map<Epoch, RangeTask> ranges, Runnable endTerm) {
-        this.ports = facilities.ports();
+    WaysBack(TermContext termContext, Committer committer, Map<Epoch, RangeTask> ranges, Runnable endTerm) {
+        this.ports = termContext.ports();
         this.committer = committer;
-        this.replay = facilities.replay();
+        this.replay = termContext.replay();
         this.ranges = ranges;
         this.endTerm = endTerm;
     }

@@ -68,16 +68,16 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
     private static final long LONGEST_STEP_NANOS = Duration.ofMillis(20).toNanos();
     private static final int WORK_PER_SORT = 4;
-    private static final int MOST_EARLY_HANDOVERS = 4096;
+    private static final int MAX_EARLY_HANDOVERS = 4096;
 
     private final Lifetime lifetime;
     private final Ports ports;
-    private final TermContext facilities;
+    private final TermContext termContext;
 
     private final Runnable onGranted;
     private final Consumer<Ending> onEnded;
     private final TreeMap<Epoch, RangeTask> ranges = new TreeMap<>();
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final FlushScheduler snapshots;
     private final MigrationSource departures;
     private final QueryHandler reads;
@@ -129,12 +129,12 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.onGranted = worker.onGranted();
         this.onEnded = onEnded;
         JobTopology layout = first.layout();
-        this.facilities = TermContext.open(ports, settings, topics, layout, first.admission(), exchange);
-        this.link = new ControllerLink(facilities, worker.controllers(), this::heartbeatReport);
-        CommitDraft draft = new CommitDraft(job, layout, first.admission().producerId(), facilities.features());
-        LatencyLog pulse = new LatencyLog(facilities);
+        this.termContext = TermContext.open(ports, settings, topics, layout, first.admission(), exchange);
+        this.link = new ControllerLink(termContext, worker.controllers(), this::heartbeatReport);
+        CommitDraft draft = new CommitDraft(job, layout, first.admission().producerId(), termContext.features());
+        LatencyLog latencyLog = new LatencyLog(termContext);
         Committer committer = new Committer(
-                facilities, pulse, topics, draft, ranges, this::wake, link::reportSoon, () -> end(Ending.FENCED));
+                termContext, latencyLog, topics, draft, ranges, this::wake, link::reportSoon, () -> end(Ending.FENCED));
         JobClock clock = new JobClock(
                 ports.loop(),
                 ports.log()::nowMillis,
@@ -169,8 +169,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 clock,
                 broadcasts,
                 draft::maxRecordBytes);
-        this.workshop = new TaskContext(
-                facilities,
+        this.taskContext = new TaskContext(
+                termContext,
                 stages,
                 new ServiceRequests(
                         ports.tasks(),
@@ -182,7 +182,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                                 committer::unfencedNanos,
                                 committer::checkFence,
                                 committer::restateSoon)),
-                pulse,
+                latencyLog,
                 inputs,
                 draft,
                 committer,
@@ -190,27 +190,27 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 new RunningCall(stages, trace),
                 this::wake,
                 link::reportSoon);
-        StoreBacklog backlog = new StoreBacklog(facilities, guard::isTroubled);
-        this.snapshots = new FlushScheduler(facilities, ranges.values(), backlog);
+        StoreBacklog backlog = new StoreBacklog(termContext, guard::isTroubled);
+        this.snapshots = new FlushScheduler(termContext, ranges.values(), backlog);
         WorkingSetSaver workingSets =
-                new WorkingSetSaver(ports.loop(), settings, committer, facilities.pacer(), ranges);
-        this.departures = new MigrationSource(facilities, this::frozenCopy);
-        this.greetings = new ConnectionWarmupHandler(facilities, layout);
-        this.cuts = new SavepointHandler(workshop, ranges);
-        this.partCopies = new PartCopies(facilities);
+                new WorkingSetSaver(ports.loop(), settings, committer, termContext.throttle(), ranges);
+        this.departures = new MigrationSource(termContext, this::frozenCopy);
+        this.greetings = new ConnectionWarmupHandler(termContext, layout);
+        this.cuts = new SavepointHandler(taskContext, ranges);
+        this.partCopies = new PartCopies(termContext);
         this.waiver = new JournalWaiver(committer, ranges.values());
-        this.repairs = new StoreRepairer(facilities, leftovers, ranges.values(), committer::restatement);
-        this.waysBack = new WaysBack(facilities, committer, ranges, () -> end(Ending.FENCED));
+        this.repairs = new StoreRepairer(termContext, leftovers, ranges.values(), committer::restatement);
+        this.waysBack = new WaysBack(termContext, committer, ranges, () -> end(Ending.FENCED));
         this.scrubber = new Scrubber(
-                facilities,
+                termContext,
                 committer::restatement,
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
-        this.idleness = new JobIdleness(facilities, ranges.values(), link);
-        this.marks = new WatermarkEmitter(workshop, job, layout, ranges.values(), cuts, idleness);
-        this.progressRounds = new ProgressRounds(workshop, ranges.values(), link, idleness);
-        this.reads = new QueryHandler(workshop, ranges.values());
+        this.idleness = new JobIdleness(termContext, ranges.values(), link);
+        this.marks = new WatermarkEmitter(taskContext, job, layout, ranges.values(), cuts, idleness);
+        this.progressRounds = new ProgressRounds(taskContext, ranges.values(), link, idleness);
+        this.reads = new QueryHandler(taskContext, ranges.values());
         this.reports = new HeartbeatBuilder(
-                workshop,
+                taskContext,
                 ranges.values(),
                 snapshots,
                 cuts,
@@ -220,25 +220,28 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 scrubber,
                 worker,
                 parts::problems);
-        this.longWaits = new LongWaitLog(workshop, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
+        this.longWaits =
+                new LongWaitLog(taskContext, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
         parts.onStart(broadcasts::start).reporting(broadcasts::problems);
         parts.onStart(this::proveItCanCommit).reporting(committer::problems);
-        parts.reporting(
-                () -> workshop.services().problem(facilities.admission().info().id()).stream()
-                        .toList());
+        parts.reporting(() -> taskContext
+                .services()
+                .problem(termContext.admission().info().id())
+                .stream()
+                .toList());
         parts.onTick(this::tickRanges).reporting(backlog::problems);
         parts.onTick(committer.outputs()::tick);
         parts.onTick(inputs::watchEnds);
         parts.onTick(inputs.placements()::tick).reporting(inputs.placements()::problems);
         parts.onTick(clock::tick);
         parts.onTick(clockPoll::tick);
-        parts.onTick(pulse::tick);
+        parts.onTick(latencyLog::tick);
         parts.onTick(partCopies::tick);
         parts.onTick(waiver::tick);
-        parts.onTick(() -> facilities.shelf().cache().tick(this::openLayers));
+        parts.onTick(() -> termContext.localFiles().cache().tick(this::openLayers));
         parts.onTick(() -> workingSets.tick(bytesToMove > 0));
     }
 
@@ -260,7 +263,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     @Override
     public String instance() {
-        return facilities.instance();
+        return termContext.instance();
     }
 
     @Override
@@ -273,40 +276,41 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             }
             case Message.Handover handover
             when handover.instance().equals(instance()) -> {
-                Optional<Long> fencedNanos = workshop.services().fences().nanosOf(handover.sinceFenceMillis());
+                Optional<Long> fencedNanos = taskContext.services().fences().nanosOf(handover.sinceFenceMillis());
                 handovers.put(
                         handover.closing().epoch(),
                         new RangeTask.Handed(
                                 handover.closing(), fencedNanos, handover.pendingOutputs(), handover.ancestors()));
-                workshop.committer().outputs().inherited().onHandover(handover);
-                if (handovers.size() > MOST_EARLY_HANDOVERS) {
+                taskContext.committer().outputs().inherited().onHandover(handover);
+                if (handovers.size() > MAX_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();
                 }
                 ranges.values().forEach(range -> range.beginIfReady(handovers));
             }
             case Message.Unchanged unchanged -> {
-                workshop.stages().onHeldRecords(unchanged.heldRecords());
+                taskContext.stages().onHeldRecords(unchanged.heldRecords());
                 idleness.onHeard(unchanged.idleUntilWatermark());
                 link.heardFrom(unchanged.controller());
             }
             case Message.Evicted(long nonce)
-            when nonce == facilities.admission().nonce() -> end(Ending.FENCED);
+            when nonce == termContext.admission().nonce() -> end(Ending.FENCED);
             case Message.ExpectMarker(long nonce, StoreMarker marker)
-            when nonce == facilities.admission().nonce() -> guard.expect(marker);
+            when nonce == termContext.admission().nonce() -> guard.expect(marker);
             case Message.Challenge(long nonce, StoreChallenge challenge)
-            when nonce == facilities.admission().nonce() -> guard.expect(challenge);
+            when nonce == termContext.admission().nonce() -> guard.expect(challenge);
             case Message.LostRuns listing
-            when listing.nonce() == facilities.admission().nonce() -> {
+            when listing.nonce() == termContext.admission().nonce() -> {
                 repairs.onLost(listing.runs(), listing.scrub().orElse(ScrubStatus.CLEAN));
                 waysBack.onListing(listing, !guard.check().wrong());
             }
             case Message.DetachSavepoint(long nonce)
-            when nonce == facilities.admission().nonce() -> facilities.shelf().detachSavepoint();
-            case Message.Quit(long nonce) when nonce == facilities.admission().nonce() -> quit(() -> {});
+            when nonce == termContext.admission().nonce() ->
+                termContext.localFiles().detachSavepoint();
+            case Message.Quit(long nonce) when nonce == termContext.admission().nonce() -> quit(() -> {});
             case Message.ProgressWanted wish when wish.instance().equals(instance()) -> progressRounds.onWanted(wish);
             case Message.Published word
             when word.instance().equals(instance()) ->
-                word.pending().forEach(workshop.committer().outputs().inherited()::onPublished);
+                word.pending().forEach(taskContext.committer().outputs().inherited()::onPublished);
             case Message.Handover _,
                     Message.Published _,
                     Message.ProgressWanted _,
@@ -342,7 +346,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     }
 
     MetricChanges jobMetrics() {
-        return facilities.tally().committedMetrics.copy();
+        return termContext.counters().committedMetrics.copy();
     }
 
     TermFigures figures() {
@@ -352,25 +356,28 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     /** May be called on any thread. */
     CallWatch.Glimpse glimpse() {
         return new CallWatch.Glimpse(
-                facilities.admission(), link.heartbeats(), workshop.running().place(), newestEpoch);
+                termContext.admission(),
+                link.heartbeats(),
+                taskContext.running().place(),
+                newestEpoch);
     }
 
     boolean holdsRanges() {
-        return !ranges.isEmpty() || workshop.committer().outputs().owesSuccessors();
+        return !ranges.isEmpty() || taskContext.committer().outputs().owesSuccessors();
     }
 
     /** @see EarlyExit */
     EarlyExit earlyExit() {
-        return new EarlyExit(facilities, ranges.values(), workshop.committer(), departures, guard);
+        return new EarlyExit(termContext, ranges.values(), taskContext.committer(), departures, guard);
     }
 
     void leaveWithin(Duration patience) {
-        facilities.pacer().leaveWithin(patience);
+        termContext.throttle().leaveWithin(patience);
     }
 
     /** @see Committer#quit */
     void quit(Runnable onPublished) {
-        workshop.committer().quit(onPublished);
+        taskContext.committer().quit(onPublished);
     }
 
     long controllerHeardNanos() {
@@ -379,8 +386,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     void exercise() {
         if (ranges.isEmpty()) {
-            workshop.committer().commitSoon();
-            workshop.inputs().sample();
+            taskContext.committer().commitSoon();
+            taskContext.inputs().sample();
             wake();
         }
     }
@@ -390,25 +397,25 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             end(Ending.DISMISSED);
             return;
         }
-        facilities.features().raiseTo(assignment.layout().featureLevel());
-        if (facilities.features().has(Feature.ZSTD)) {
+        termContext.features().raiseTo(assignment.layout().featureLevel());
+        if (termContext.features().has(Feature.ZSTD)) {
             ports.log().allowZstd();
         }
-        facilities
+        termContext
                 .exchange()
                 .compressState(Optional.of(ports.tasks())
-                        .filter(_ -> facilities.features().has(Feature.COMPRESSED_STATE)));
-        workshop.skips().update(assignment.remedies(), assignment.hungCalls());
-        workshop.draft().combined().stopFor(assignment.abandonedWindows());
-        workshop.services().fences().onNews(assignment.sinceFenceMillis());
-        workshop.stages().onHeldRecords(assignment.heldRecords());
+                        .filter(_ -> termContext.features().has(Feature.COMPRESSED_STATE)));
+        taskContext.skips().update(assignment.remedies(), assignment.hungCalls());
+        taskContext.draft().combined().stopFor(assignment.abandonedWindows());
+        taskContext.services().fences().onNews(assignment.sinceFenceMillis());
+        taskContext.stages().onHeldRecords(assignment.heldRecords());
         idleness.onAssignment();
         waiver.update(assignment);
         cuts.update(assignment);
-        workshop.inputs().update(assignment.layout());
-        workshop.stages().versionLoads().update(assignment.layout());
-        workshop.stages().joins().update(assignment.layout());
-        workshop.committer().outputs().onAssignment(assignment);
+        taskContext.inputs().update(assignment.layout());
+        taskContext.stages().versionLoads().update(assignment.layout());
+        taskContext.stages().joins().update(assignment.layout());
+        taskContext.committer().outputs().onAssignment(assignment);
         Set<Epoch> granted = assignment.grants().stream().map(Grant::epoch).collect(Collectors.toSet());
         for (Epoch epoch : List.copyOf(ranges.keySet())) {
             if (!granted.contains(epoch)) {
@@ -417,7 +424,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         }
         for (Grant grant : assignment.grants()) {
             RangeTask range =
-                    ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(workshop, grant, this::frozenCopy));
+                    ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(taskContext, grant, this::frozenCopy));
             range.update(grant);
             range.beginIfReady(handovers);
         }
@@ -449,37 +456,37 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         List<RangeTask> inTurn = new ArrayList<>(ranges.values());
         Collections.rotate(inTurn, -firstToRun++);
         inTurn.sort(Comparator.comparingLong(range -> range.placeInBacklog(startNanos, firstToRun)));
-        snapshots.startIfPressed(workshop.committer().counted());
+        snapshots.startIfPressed(taskContext.committer().counted());
         // A result waits for a turn in every stage, so there no range may have a slow commit to itself.
-        boolean sharesCommits = workshop.committer().isSlow()
-                && workshop.inputs().layout().inputs().size() > 1;
+        boolean sharesCommits = taskContext.committer().isSlow()
+                && taskContext.inputs().layout().inputs().size() > 1;
         // Sorting thousands of ranges takes longer than a step, which must not leave them with no time.
         long sortedNanos = ports.loop().nanos();
         long deadlineNanos =
                 sortedNanos + Math.clamp(WORK_PER_SORT * (sortedNanos - startNanos), STEP_NANOS, LONGEST_STEP_NANOS);
         boolean more = false;
-        boolean knowsTheTime = !workshop.stages().clock().awaitsPoll();
+        boolean knowsTheTime = !taskContext.stages().clock().awaitsPoll();
         for (RangeTask range : inTurn) {
-            workshop.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
+            taskContext.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
             if (knowsTheTime
-                    && workshop.committer().hasRoomFor(range.epoch())
+                    && taskContext.committer().hasRoomFor(range.epoch())
                     && snapshots.hasRoomFor(range)
                     && !cuts.isPaused(range)) {
                 more |= range.process(startNanos, deadlineNanos);
             }
-            workshop.committer().endTurn(range.epoch());
+            taskContext.committer().endTurn(range.epoch());
         }
         if (snapshots.waitsForCommit()) {
-            workshop.committer().commitNow();
+            taskContext.committer().commitNow();
         }
         cuts.takeDue();
         progressRounds.step();
         marks.sendIfDue();
-        InputFetcher inputs = workshop.inputs();
+        InputFetcher inputs = taskContext.inputs();
         CommitScheduler.Intake intake = new CommitScheduler.Intake(inputs.isRoundUnfinished(), more ? inputs.lag() : 0);
-        workshop.committer().sealIfDue(intake, marks::addToCommit);
+        taskContext.committer().sealIfDue(intake, marks::addToCommit);
         inputs.refill();
-        facilities.memory().sweep();
+        termContext.memory().sweep();
         if (more) {
             wake();
         }
@@ -487,8 +494,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     /** It is given no work until the leader knows that it can commit. */
     private void proveItCanCommit() {
-        workshop.committer().commitNow();
-        workshop.committer().afterNextCommit(link::reportSoon);
+        taskContext.committer().commitNow();
+        taskContext.committer().afterNextCommit(link::reportSoon);
     }
 
     private List<SstView> openLayers() {
@@ -504,20 +511,20 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             range.tick();
             bytesToMove += range.bytesToMove();
         }
-        facilities.pacer().onStoreReads(facilities.shelf().files().storeReads());
-        facilities.pacer().tick(bytesToMove, workshop.committer().commitStalledNanos());
-        snapshots.startDue(workshop.committer().counted());
+        termContext.throttle().onStoreReads(termContext.localFiles().files().storeReads());
+        termContext.throttle().tick(bytesToMove, taskContext.committer().commitStalledNanos());
+        snapshots.startDue(taskContext.committer().counted());
         wake();
     }
 
     private void tick() {
         parts.tick();
-        Duration interval = facilities.settings().tickInterval();
+        Duration interval = termContext.settings().tickInterval();
         long nowNanos = ports.loop().nanos();
         longWaits.tick(nowNanos);
         long dueNanos = nowNanos + interval.toNanos();
         ports.loop().schedule(interval, () -> {
-            workshop.pulse().waited(LatencyLog.Stage.LOOP, ports.loop().nanos() - dueNanos);
+            taskContext.latencyLog().waited(LatencyLog.Stage.LOOP, ports.loop().nanos() - dueNanos);
             tick();
         });
     }
@@ -527,7 +534,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     }
 
     private void end(Ending ending) {
-        facilities.shelf().close();
+        termContext.localFiles().close();
         ranges.values().forEach(RangeTask::drop);
         partCopies.close();
         lifetime.end();

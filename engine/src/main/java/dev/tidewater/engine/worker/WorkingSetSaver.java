@@ -48,7 +48,7 @@ final class WorkingSetSaver {
     private final Loop loop;
     private final Settings settings;
     private final Committer committer;
-    private final MigrationThrottle pacer;
+    private final MigrationThrottle throttle;
     private final Map<Epoch, RangeTask> ranges;
     private final Map<Epoch, Last> last = new HashMap<>();
     private final Map<Epoch, Long> dueNanos = new HashMap<>();
@@ -56,11 +56,15 @@ final class WorkingSetSaver {
     private boolean wasMoving;
 
     WorkingSetSaver(
-            Loop loop, Settings settings, Committer committer, MigrationThrottle pacer, Map<Epoch, RangeTask> ranges) {
+            Loop loop,
+            Settings settings,
+            Committer committer,
+            MigrationThrottle throttle,
+            Map<Epoch, RangeTask> ranges) {
         this.loop = loop;
         this.settings = settings;
         this.committer = committer;
-        this.pacer = pacer;
+        this.throttle = throttle;
         this.ranges = ranges;
     }
 
@@ -129,7 +133,7 @@ final class WorkingSetSaver {
             keys.forEach(key -> WorkingSetFile.write(section, key));
             sections.add(section.toArray());
             loop.schedule(
-                    pacer.hasTimeToSpare() && !wasMoving ? PAUSE : PAUSE_WHEN_BUSY,
+                    throttle.hasTimeToSpare() && !wasMoving ? PAUSE : PAUSE_WHEN_BUSY,
                     () -> copy(range, state, next, sections, bytes + section.size()));
         }
     }

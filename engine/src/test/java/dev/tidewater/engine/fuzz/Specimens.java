@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Makes values of any type that has a wire format, so that a new kind of message is fuzzed without being listed. */
 public final class Specimens {
-    private static final int MOST_REFUSALS = 1000;
+    private static final int MAX_REFUSALS = 1000;
 
     private static final byte[] STATE = CellNames.startOf("state");
 
@@ -59,7 +59,7 @@ public final class Specimens {
                 return constructor.newInstance(
                         Stream.of(components).map(it -> of(it.getGenericType())).toArray());
             } catch (ReflectiveOperationException e) {
-                if (!(e instanceof InvocationTargetException) || refusals == MOST_REFUSALS) {
+                if (!(e instanceof InvocationTargetException) || refusals == MAX_REFUSALS) {
                     throw new IllegalStateException("cannot make a " + type + "; teach this class how", e);
                 }
             }

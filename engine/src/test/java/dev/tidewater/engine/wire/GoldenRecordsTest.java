@@ -1,5 +1,6 @@
 package dev.tidewater.engine.wire;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,8 +12,6 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.wire.Numbering.Entry;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,8 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Holds every stored and wire record to two golden files. {@code numbers.txt} says what each number means, or meant.
- * {@code samples.txt} has bytes of each record as it has ever been, with the value that each field must be read as.
+ * Holds every stored and wire record to two golden files of its type. The one in {@code numbers/} says what each number means,
+ * or meant. The one in {@code samples/} has bytes of each record as it has ever been, with the value that each field must be read as.
  * {@code ./tidewater record-formats} adds to both, and never changes what they say.
  */
 class GoldenRecordsTest {
@@ -42,8 +41,10 @@ class GoldenRecordsTest {
     // Adds new fields and cases to the golden files. Off by default, since a test that rewrote them would pass any
     // change of format. Turn it on through ./tidewater record-formats, after adding one. No gain was measured. See
     // journal/decisions/numbered-fields.md.
-    /** Where to write the golden files, if they are to be added to. */
-    private static final String RECORD_TO = System.getProperty("tidewater.record-formats", "");
+    private static final boolean IS_RECORDING = Boolean.getBoolean("tidewater.record-formats");
+
+    private static final Path GOLDEN =
+            Path.of(System.getProperty("tidewater.home", ".."), "engine/src/test/resources/formats");
 
     private final Numbering numbering = new Numbering(ROOTS.keySet());
 
@@ -51,30 +52,28 @@ class GoldenRecordsTest {
 
     @Test
     void everyNumberKeepsItsMeaningAndAllOldBytesStillReadAsTheyDid() throws IOException {
-        List<Entry> recorded = linesOf("numbers.txt").stream().map(Entry::parse).toList();
+        List<Entry> recorded = linesOf("numbers").stream().map(Entry::parse).toList();
         assertThat(numbering.conflictsWith(recorded))
                 .as("A number keeps its meaning for ever, so take a new one. If you only renamed something, rename it"
-                        + " in numbers.txt and samples.txt too")
+                        + " in formats/numbers and formats/samples too")
                 .isEmpty();
 
         List<Entry> numbers = numbering.addedTo(recorded);
-        Set<String> samples = new TreeSet<>(linesOf("samples.txt"));
+        Set<String> samples = new TreeSet<>(linesOf("samples"));
         assertThat(samples.stream().flatMap(sample -> misreadings(sample, numbers).stream()))
                 .as("A field that is added to a record must be an Optional, a List, or optional = true. Only a sample"
-                        + " that no release can have written may be deleted from samples.txt")
+                        + " that no release can have written may be deleted from formats/samples")
                 .isEmpty();
 
         List<String> newSamples = newSamples(samples);
-        if (RECORD_TO.isEmpty()) {
+        if (!IS_RECORDING) {
             assertThat(Stream.concat(numbers.stream().filter(it -> !recorded.contains(it)), newSamples.stream()))
                     .as("These are not in the golden files yet; run ./tidewater record-formats")
                     .isEmpty();
         } else {
             samples.addAll(newSamples);
-            Files.write(
-                    Path.of(RECORD_TO, "numbers.txt"),
-                    numbers.stream().map(Entry::toString).toList());
-            Files.write(Path.of(RECORD_TO, "samples.txt"), samples);
+            write("numbers", numbers.stream().map(Entry::toString));
+            write("samples", samples.stream());
         }
     }
 
@@ -171,9 +170,21 @@ class GoldenRecordsTest {
                 .orElseGet(() -> new WireFormat<>(type, 0));
     }
 
-    private static List<String> linesOf(String name) throws IOException {
-        try (InputStream in = GoldenRecordsTest.class.getResourceAsStream("/formats/" + name)) {
-            return new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList();
+    private static List<String> linesOf(String directory) throws IOException {
+        List<String> lines = new ArrayList<>();
+        try (Stream<Path> files = Files.list(GOLDEN.resolve(directory))) {
+            for (Path file : files.sorted().toList()) {
+                lines.addAll(Files.readAllLines(file));
+            }
+        }
+        return lines;
+    }
+
+    /** Each line begins with its type, and goes to the file of that type's outermost class. */
+    private static void write(String directory, Stream<String> lines) throws IOException {
+        for (var file :
+                lines.collect(groupingBy(line -> line.split("[ .]", 2)[0])).entrySet()) {
+            Files.write(GOLDEN.resolve(directory).resolve(file.getKey() + ".txt"), file.getValue());
         }
     }
 }

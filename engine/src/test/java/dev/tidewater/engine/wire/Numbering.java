@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 
 /** What each number means in today's code, for every type that some roots can hold. */
 final class Numbering {
-    /** One line of numbers.txt: {@code type number meaning [retired]}. */
+    /** One line of a file in formats/numbers: {@code type number meaning [retired]}. */
     record Entry(String type, String number, String meaning, boolean isRetired) {
         private static final String RETIRED = " retired";
 

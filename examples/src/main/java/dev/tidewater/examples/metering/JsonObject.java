@@ -8,7 +8,7 @@ import java.util.Arrays;
 
 /** Writes one small JSON object in which nothing needs escaping and no number is negative. */
 final class JsonObject {
-    static final int MOST_BYTES = 256;
+    static final int MAX_BYTES = 256;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -21,7 +21,7 @@ final class JsonObject {
         }
     }
 
-    private final byte[] bytes = new byte[MOST_BYTES];
+    private final byte[] bytes = new byte[MAX_BYTES];
     private int size;
 
     JsonObject number(Name name, long value) {

@@ -13,7 +13,7 @@ final class Progress {
     /** The transfer's rate follows commit latency, so a longer memory would mislead. */
     private static final long MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
 
-    private static final long LEAST_NANOS_FOR_A_RATE = Duration.ofMillis(500).toNanos();
+    private static final long MIN_NANOS_FOR_A_RATE = Duration.ofMillis(500).toNanos();
 
     private record Point(long nanos, long bytes) {}
 
@@ -47,7 +47,7 @@ final class Progress {
         }
         long nanos = points.getLast().nanos() - points.getFirst().nanos();
         long bytes = points.getLast().bytes() - points.getFirst().bytes();
-        if (nanos < LEAST_NANOS_FOR_A_RATE || bytes <= 0) {
+        if (nanos < MIN_NANOS_FOR_A_RATE || bytes <= 0) {
             return "time left unknown";
         }
         double rate = bytes * 1e9 / nanos;

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** A job's status for people: the verdict first, then the reasons, then the figures. */
 final class StatusReport {
     /** With Kafka away, every range has one. */
-    private static final int MOST_PROBLEMS = 20;
+    private static final int MAX_PROBLEMS = 20;
 
     private StatusReport() {}
 
@@ -56,13 +56,13 @@ final class StatusReport {
                                         CallSite.quoted(stage.name()),
                                         stage.partitions()
                                                 + stage.addedPartitions().orElse(0))));
-        problems.stream().limit(MOST_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
+        problems.stream().limit(MAX_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
         status.problems().stream()
                 .filter(note -> !problems.contains(note))
-                .limit(MOST_PROBLEMS)
+                .limit(MAX_PROBLEMS)
                 .forEach(note -> text.append("  - " + note + "\n"));
-        if (problems.size() > MOST_PROBLEMS) {
-            text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MOST_PROBLEMS));
+        if (problems.size() > MAX_PROBLEMS) {
+            text.append("  ! and %d more, which --json lists\n".formatted(problems.size() - MAX_PROBLEMS));
         }
         List<String> codes = status.codedProblems().orElse(List.of()).stream()
                 .map(Problem::code)

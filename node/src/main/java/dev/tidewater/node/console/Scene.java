@@ -82,7 +82,7 @@ public record Scene(
     /** @param path where to read it; absent if it is empty or may have been cut short */
     public record Key(String text, Optional<String> path) {
         static Key of(byte[] key) {
-            boolean cut = key.length >= Vitals.MOST_KEY_BYTES;
+            boolean cut = key.length >= Vitals.MAX_KEY_BYTES;
             return new Key(
                     new String(key, UTF_8) + (cut ? "…" : ""),
                     cut || key.length == 0 ? Optional.empty() : Optional.of(KeyPath.of(key)));

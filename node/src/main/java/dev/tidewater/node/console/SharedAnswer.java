@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * leader's cost has a bound whatever the size of the job and the number of open consoles.
  */
 final class SharedAnswer {
-    private static final long LEAST_KEPT_NANOS = Duration.ofMillis(200).toNanos();
-    private static final long MOST_KEPT_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final long MIN_KEPT_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long MAX_KEPT_NANOS = Duration.ofSeconds(2).toNanos();
     private static final int KEPT_TIMES_ITS_COST = 20;
 
     private record Kept(Response plain, Response compressed, long untilNanos) {}
@@ -36,7 +36,7 @@ final class SharedAnswer {
             Response plain = source.get();
             Response compressed = compress(plain);
             long end = System.nanoTime();
-            long keptNanos = Math.clamp(KEPT_TIMES_ITS_COST * (end - start), LEAST_KEPT_NANOS, MOST_KEPT_NANOS);
+            long keptNanos = Math.clamp(KEPT_TIMES_ITS_COST * (end - start), MIN_KEPT_NANOS, MAX_KEPT_NANOS);
             kept = new Kept(plain, compressed, end + keptNanos);
         }
         return request.header("Accept-Encoding").orElse("").contains("gzip") ? kept.compressed() : kept.plain();

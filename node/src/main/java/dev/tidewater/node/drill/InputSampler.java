@@ -130,7 +130,7 @@ public final class InputSampler implements Supplier<InputSample> {
                 Entry entry = new Entry(
                         copy(records, records.keyStarts()[i], records.keyLengths()[i]),
                         copy(records, records.valueStarts()[i] + envelope, records.valueLengths()[i] - envelope),
-                        OutputRecords.headersOf(records, i, OutputRecords.MOST_INPUT_HEADERS)
+                        OutputRecords.headersOf(records, i, OutputRecords.MAX_INPUT_HEADERS)
                                 .orElse(List.of()));
                 bytes += entry.bytes();
                 if (entry.bytes() <= MAX_RECORD_BYTES

@@ -69,11 +69,11 @@ public record Cell(byte[] state, byte[] subKey, byte[] value, long origin) {
 
     /** Commits and the messages of a move are sized for what one call can write, and a cell is never split. */
     private static boolean isTooLarge(byte[] key, byte[] subKey, byte[] value) {
-        return (long) key.length + subKey.length + value.length > Settings.MOST_EVENT_BYTES;
+        return (long) key.length + subKey.length + value.length > Settings.MAX_EVENT_BYTES;
     }
 
     private static IllegalArgumentException tooLarge(String sizes) {
-        return new IllegalArgumentException(sizes + "; that is more than the " + Settings.MOST_EVENT_BYTES
+        return new IllegalArgumentException(sizes + "; that is more than the " + Settings.MAX_EVENT_BYTES
                 + " bytes that one call of a job may write");
     }
 }

@@ -53,7 +53,7 @@ final class JobMetrics {
         }
         sheet.flag(
                 "worker_omits_user_metrics",
-                "Whether the job has over " + MetricChanges.MOST_SERIES
+                "Whether the job has over " + MetricChanges.MAX_SERIES
                         + " series of its own, or a counter and a gauge of one name.",
                 isIncomplete);
     }

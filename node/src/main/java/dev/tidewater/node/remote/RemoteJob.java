@@ -41,7 +41,7 @@ public final class RemoteJob {
     private static final int ANSWER_TIMEOUT_MILLIS = 15_000;
 
     /** A running node tries for seconds before it answers 503, so not all of a large job's nodes are asked. */
-    private static final int MOST_FRUITLESS = 2;
+    private static final int MAX_FRUITLESS = 2;
 
     private final List<String> urls;
     private final Caller caller;
@@ -143,7 +143,7 @@ public final class RemoteJob {
                 HttpURLConnection connection = connect(method, url + path, command);
                 connected = true;
                 Answer answer = exchange(url, connection, command);
-                boolean mayAskAnother = answer.isStarting() || (method.equals("GET") && ++fruitless < MOST_FRUITLESS);
+                boolean mayAskAnother = answer.isStarting() || (method.equals("GET") && ++fruitless < MAX_FRUITLESS);
                 if (answer.code() != HTTP_UNAVAILABLE || !mayAskAnother) {
                     return answer;
                 }

@@ -24,7 +24,7 @@ public final class Overrides {
     private static final Set<String> MAY_BE_ZERO =
             Set.of("commit-interval", "transfer-bytes-per-second", "slow-workers-percent");
     private static final Set<String> PIECES = Set.of("transfer-chunk-bytes", "block-bytes");
-    private static final int MOST_PIECE_BYTES = 4 << 20;
+    private static final int MAX_PIECE_BYTES = 4 << 20;
 
     /** The objective is for the longest wait. At short intervals the p99 is about three of them, which this puts at half of it. */
     private static final int INTERVALS_PER_OBJECTIVE = 6;
@@ -101,15 +101,15 @@ public final class Overrides {
                 return (int) percent;
             }
             long number = quantity(name, text, BYTES, "a size such as 4096 or 512MiB");
-            if (name.equals("commit-bytes") && number > Settings.MOST_COMMIT_BYTES) {
+            if (name.equals("commit-bytes") && number > Settings.MAX_COMMIT_BYTES) {
                 throw new ProblemException(
                         "--set " + name + "=" + text + ": the journal could refuse such a commit; give "
-                                + (Settings.MOST_COMMIT_BYTES >> 20) + "MiB at most");
+                                + (Settings.MAX_COMMIT_BYTES >> 20) + "MiB at most");
             }
-            if (PIECES.contains(name) && number > MOST_PIECE_BYTES) {
+            if (PIECES.contains(name) && number > MAX_PIECE_BYTES) {
                 throw new ProblemException("--set " + name + "=" + text
                         + ": that is too large, since a worker holds many such pieces in memory; give "
-                        + (MOST_PIECE_BYTES >> 20) + "MiB at most");
+                        + (MAX_PIECE_BYTES >> 20) + "MiB at most");
             }
             if (type == int.class) {
                 return Math.toIntExact(number);

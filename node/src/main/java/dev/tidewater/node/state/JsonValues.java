@@ -48,9 +48,9 @@ final class JsonValues {
     private static final int DEEPEST = 160;
 
     /** Parts that are shared are shown each time, so a few bytes could become any amount of JSON. */
-    private static final int MOST_BYTES_PER_BYTE = 64;
+    private static final int MAX_BYTES_PER_BYTE = 64;
 
-    private static final int LEAST_LIMIT = 1 << 20;
+    private static final int MIN_LIMIT = 1 << 20;
     private static final int GREATEST_LIMIT = 32 << 20;
 
     private JsonValues() {}
@@ -81,8 +81,8 @@ final class JsonValues {
             write(out, value, List.of());
             return;
         }
-        LimitedBuffer shown = new LimitedBuffer(
-                Math.clamp((long) MOST_BYTES_PER_BYTE * length, LEAST_LIMIT, GREATEST_LIMIT), _ -> true);
+        LimitedBuffer shown =
+                new LimitedBuffer(Math.clamp((long) MAX_BYTES_PER_BYTE * length, MIN_LIMIT, GREATEST_LIMIT), _ -> true);
         try (JsonGenerator apart = FACTORY.createGenerator(shown)) {
             write(apart, value, List.of());
         } catch (Throwable e) {

@@ -31,19 +31,19 @@ import java.util.stream.Collectors;
 
 /** Reads a named state, or a stage's view, for some keys. Each key is read as it would be alone. */
 public final class StateRoutes {
-    private static final int MOST_KEYS = 1000;
+    private static final int MAX_KEYS = 1000;
     private static final int KEYS_AT_ONCE = 128;
     private static final int DEFAULT_LIMIT = 1000;
-    private static final int MOST_ANSWER_BYTES = 32 << 20;
+    private static final int MAX_ANSWER_BYTES = 32 << 20;
 
     /** About what one read takes while it is under way. */
     private static final int READ_BYTES = 1 << 10;
 
-    private static final int MOST_DECODING = 2;
+    private static final int MAX_DECODING = 2;
     private static final long DECODING_WAIT_SECONDS = 4;
 
     /** A value's objects may take many times its bytes, and cannot be counted. */
-    private final Semaphore decoding = new Semaphore(MOST_DECODING, true);
+    private final Semaphore decoding = new Semaphore(MAX_DECODING, true);
 
     private final Job job;
     private final EngineAccess engine;
@@ -89,8 +89,8 @@ public final class StateRoutes {
         List<Read> reads = request.bytesOf("key")
                 .map(key -> new Read(stage.name(), KeyText.toKey(stage, key), cells, allowStale))
                 .toList();
-        if (reads.isEmpty() || reads.size() > MOST_KEYS) {
-            throw new IllegalArgumentException("name from 1 to " + MOST_KEYS + " keys, as in ?key=a&key=b");
+        if (reads.isEmpty() || reads.size() > MAX_KEYS) {
+            throw new IllegalArgumentException("name from 1 to " + MAX_KEYS + " keys, as in ?key=a&key=b");
         }
         if (!request.room().take((long) READ_BYTES * reads.size())) {
             return Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL);
@@ -112,14 +112,14 @@ public final class StateRoutes {
 
     private Response answer(Stage<?, ?> stage, Optional<NamedState> state, List<Read> reads, AnswerRoom.Claim room)
             throws IOException, InterruptedException {
-        LimitedBuffer body = new LimitedBuffer(MOST_ANSWER_BYTES, room::take);
+        LimitedBuffer body = new LimitedBuffer(MAX_ANSWER_BYTES, room::take);
         try (JsonGenerator out = JsonValues.FACTORY.createGenerator(body)) {
             out.writeStartObject();
             out.writeStringField("stage", stage.name());
             out.writeArrayFieldStart("results");
             for (int from = 0; from < reads.size(); from += KEYS_AT_ONCE) {
                 List<Read> some = reads.subList(from, Math.min(reads.size(), from + KEYS_AT_ONCE));
-                switch (engine.readAll(some, MOST_ANSWER_BYTES - body.size(), room)) {
+                switch (engine.readAll(some, MAX_ANSWER_BYTES - body.size(), room)) {
                     case Result.Failed<List<ReadAnswer>> failed -> {
                         return Response.error(failed);
                     }

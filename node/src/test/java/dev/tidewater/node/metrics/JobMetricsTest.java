@@ -49,7 +49,7 @@ class JobMetricsTest {
         }
 
         assertThat(scrape().lines().filter(line -> line.startsWith("tidewater_user_")))
-                .hasSize(MetricChanges.MOST_SERIES);
+                .hasSize(MetricChanges.MAX_SERIES);
         assertThat(scrape()).contains("tidewater_worker_omits_user_metrics 1.0");
     }
 

@@ -611,7 +611,7 @@ class ImportTest {
             """)
     void aLineThatNoCallCouldWriteIsRefused(String fields, String reason) throws IOException {
         String line = ("{'stage':'users'," + fields + "}").replace('\'', '"');
-        Path file = file("a", List.of(line.replace("HUGE", "x".repeat(Settings.MOST_EVENT_BYTES))));
+        Path file = file("a", List.of(line.replace("HUGE", "x".repeat(Settings.MAX_EVENT_BYTES))));
 
         assertThatThrownBy(() -> write("bad", new ExportFiles(List.of(file)), OFFSETS))
                 .hasMessageStartingWith(file + ":1: ")
@@ -621,7 +621,7 @@ class ImportTest {
 
     @Test
     void aGeneratorMayWriteAsMuchInOneValueAsACallMay() throws IOException {
-        String largest = "x".repeat(Settings.MOST_EVENT_BYTES - "u1".length());
+        String largest = "x".repeat(Settings.MAX_EVENT_BYTES - "u1".length());
 
         assertThatThrownBy(() -> generate(
                         "bad",

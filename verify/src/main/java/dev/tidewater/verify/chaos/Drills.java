@@ -25,7 +25,7 @@ record Drills(Operator operator) {
     private static final int BURDENS = 3;
 
     /** How many records, at least, must go all the way through the job while a follower is slow. */
-    private static final int LEAST_SLOW_RECORDS = 200;
+    private static final int MIN_SLOW_RECORDS = 200;
 
     /** Says whether the job runs after each. */
     boolean run() throws IOException {
@@ -102,10 +102,10 @@ record Drills(Operator operator) {
         long before = inputRead();
         operator.await(
                 "input comes in spite of " + trouble,
-                () -> inputRead() - before >= LEAST_SLOW_RECORDS
+                () -> inputRead() - before >= MIN_SLOW_RECORDS
                         ? Optional.empty()
                         : Optional.of(
-                                "under " + LEAST_SLOW_RECORDS + " records have, so the drill would prove too little"));
+                                "under " + MIN_SLOW_RECORDS + " records have, so the drill would prove too little"));
         operator.await(
                 "results come in spite of " + trouble, operator.workload().backlog());
     }

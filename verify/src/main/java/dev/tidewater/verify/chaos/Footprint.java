@@ -18,10 +18,10 @@ import org.apache.kafka.common.TopicPartition;
  */
 record Footprint(LogBounds bounds, Optional<Cluster> cluster, long stateBytes) {
     /** Merges keep under five copies of the state, and one more may be under way. */
-    private static final int MOST_COPIES = 6;
+    private static final int MAX_COPIES = 6;
 
     /** Merges keep a key in at most eight runs. A joined range may have two such stacks for a while. */
-    private static final int MOST_FILES_PER_RANGE = 16;
+    private static final int MAX_FILES_PER_RANGE = 16;
 
     Entry.Sample sample(long nanos) {
         Map<Resource, Long> use = new EnumMap<>(Resource.class);
@@ -55,12 +55,12 @@ record Footprint(LogBounds bounds, Optional<Cluster> cluster, long stateBytes) {
     }
 
     Optional<String> excess(int ranges) {
-        long files = (long) MOST_FILES_PER_RANGE * ranges;
+        long files = (long) MAX_FILES_PER_RANGE * ranges;
         Map<Resource, Long> limits = Map.of(
                 Resource.STORE_BYTES,
-                MOST_COPIES * stateBytes,
+                MAX_COPIES * stateBytes,
                 Resource.DISK_BYTES,
-                MOST_COPIES * stateBytes,
+                MAX_COPIES * stateBytes,
                 Resource.STORE_FILES,
                 files,
                 Resource.DISK_FILES,

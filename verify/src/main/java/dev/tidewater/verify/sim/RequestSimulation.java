@@ -28,7 +28,7 @@ final class RequestSimulation extends Simulation {
     private static final long PATIENCE_NANOS = 60 * SECONDS;
     private static final int CALM_BURSTS = 3;
     private static final int STORMY_BURSTS = 2;
-    private static final int MOST_KEYS = 40;
+    private static final int MAX_KEYS = 40;
 
     private final Cluster cluster = new Cluster(world, scenario, _ -> Enquiries.job(scenario.partitioner()));
     private final Nemesis nemesis = new Nemesis(world, scenario, cluster);
@@ -75,7 +75,7 @@ final class RequestSimulation extends Simulation {
         int workers = dice.between(1, 4);
         cluster.ensureWorkers(workers);
         for (int left = dice.between(50, 200); left > 0; left--) {
-            send("key" + dice.below(Math.min(scenario.keys(), MOST_KEYS)));
+            send("key" + dice.below(Math.min(scenario.keys(), MAX_KEYS)));
         }
         timeline().runFor(dice.uniform(0, 300 * MILLIS));
         operator.client().command(new Command.Rescale(workers), _ -> {});

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.TestFactory;
  */
 class PlantedBugsIT {
     /** As many as {@code SimulationTest} runs, so a real bug of the same kind would fail the build. */
-    private static final int MOST_SEEDS = 2_000;
+    private static final int MAX_SEEDS = 2_000;
 
     /** Most hunts are over within these, before the optimising compiler would have paid for itself. The rest get it. */
     private static final int FIRST_SEEDS = 100;
@@ -83,7 +83,7 @@ class PlantedBugsIT {
     /** Returns the seed that caught it. */
     private static long requireCaught(PlantedBug bug, List<String> failures) {
         String caught = findCatch(bug, failures)
-                .orElseThrow(() -> new AssertionError(bug.checker() + " missed " + bug.name() + " in " + MOST_SEEDS
+                .orElseThrow(() -> new AssertionError(bug.checker() + " missed " + bug.name() + " in " + MAX_SEEDS
                         + " seeds. Aim the simulator's faults better; do not drop the bug. Other failures: "
                         + failures.stream().limit(5).toList()));
         long seed = Long.parseLong(caught.split(" ", 2)[0]);
@@ -123,7 +123,7 @@ class PlantedBugsIT {
         Path directory = plant(bug);
         List<String> failures = new ArrayList<>(trySeeds(bug, directory, 1, FIRST_SEEDS, QUICK_TO_START));
         if (findCatch(bug, failures).isEmpty()) {
-            failures.addAll(trySeeds(bug, directory, FIRST_SEEDS + 1, MOST_SEEDS - FIRST_SEEDS, QUICK_TO_RUN));
+            failures.addAll(trySeeds(bug, directory, FIRST_SEEDS + 1, MAX_SEEDS - FIRST_SEEDS, QUICK_TO_RUN));
         }
         return failures;
     }

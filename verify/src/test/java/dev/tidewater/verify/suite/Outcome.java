@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
  * @param remarks why tests were skipped, and how they failed
  */
 record Outcome(int passed, int failed, int skipped, List<String> remarks) {
-    private static final int MOST_FAILURE_LINES = 60;
+    private static final int MAX_FAILURE_LINES = 60;
 
     static Outcome of(int exitCode, String output) {
         int passed = count(output, "tests successful");
@@ -45,11 +45,11 @@ record Outcome(int passed, int failed, int skipped, List<String> remarks) {
             return output.substring(listed + 1)
                     .lines()
                     .takeWhile(line -> !line.startsWith("Test run finished"))
-                    .limit(MOST_FAILURE_LINES)
+                    .limit(MAX_FAILURE_LINES)
                     .toList();
         }
         List<String> lines = output.lines().toList();
-        return lines.subList(Math.max(0, lines.size() - MOST_FAILURE_LINES), lines.size());
+        return lines.subList(Math.max(0, lines.size() - MAX_FAILURE_LINES), lines.size());
     }
 
     @Override

@@ -16,7 +16,7 @@ public final class HotSpots {
     private static final double HOT_SHARE = 1.25;
 
     /** Under this a worker is nearly idle, however idle the others are. */
-    private static final long LEAST_EVENTS_PER_SECOND = 1000;
+    private static final long MIN_EVENTS_PER_SECOND = 1000;
 
     private static final double WORTHWHILE_GAIN = 0.9;
     private static final int LONGEST_WAIT_WINDOWS = 256;
@@ -49,7 +49,7 @@ public final class HotSpots {
     public boolean isDue(long nowNanos, Map<Term, Long> rates) {
         double mean =
                 rates.values().stream().mapToLong(Long::longValue).average().orElse(0);
-        double limit = Math.max(HOT_SHARE * mean, LEAST_EVENTS_PER_SECOND);
+        double limit = Math.max(HOT_SHARE * mean, MIN_EVENTS_PER_SECOND);
         hotSinceNanos.keySet().removeIf(term -> rates.getOrDefault(term, 0L) <= limit);
         double share = 0;
         long longestNanos = 0;

@@ -47,13 +47,13 @@ public final class GraphDrainer {
     /** The pause after a drain that was called off begins at this many failure timeouts, and doubles. */
     private static final int TIMEOUTS_BETWEEN_ATTEMPTS = 2;
 
-    private static final int MOST_DOUBLINGS = 5;
+    private static final int MAX_DOUBLINGS = 5;
 
     private record Heard(Message.GraphOffer offer, long nanos) {}
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final GraphLobby lobby;
     private final Map<Long, Heard> offers = new TreeMap<>();
 
@@ -66,10 +66,10 @@ public final class GraphDrainer {
     /** The offer whose last attempt found records that no drain releases. */
     private Optional<Long> refusedOffer = Optional.empty();
 
-    public GraphDrainer(LeaderContext context, HeartbeatTracker roster, GraphLobby lobby) {
+    public GraphDrainer(LeaderContext context, HeartbeatTracker heartbeats, GraphLobby lobby) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.lobby = lobby;
         this.vettedAgainst = state.provenance();
         this.nextAttemptNanos = context.nanos();
@@ -101,8 +101,8 @@ public final class GraphDrainer {
     public List<Problem> problems() {
         String job = context.topics().job();
         if (state.graph().drain().isPresent()
-                || state.tenures().stream()
-                        .anyMatch(tenure -> tenure.isCurrent() && state.isOfFormerGraph(tenure.owner()))) {
+                || state.epochStates().stream()
+                        .anyMatch(epochState -> epochState.isCurrent() && state.isOfFormerGraph(epochState.owner()))) {
             return List.of(
                     UpgradeProblem.GRAPH_CHANGING.of(
                             job,
@@ -193,15 +193,16 @@ public final class GraphDrainer {
 
     /** The job is not paused for a join that is known to be unable to finish its events. */
     private Optional<String> stuckJoin(ClosingNeeds needs) {
-        return state.tenures().stream()
-                .filter(tenure -> tenure.isCurrent()
-                        && roster.statusOf(tenure)
+        return state.epochStates().stream()
+                .filter(epochState -> epochState.isCurrent()
+                        && heartbeats
+                                .statusOf(epochState)
                                 .flatMap(RangeStatus::problem)
                                 .filter(problem -> problem.is(TimeProblem.JOIN_WAITING))
                                 .isPresent())
-                .map(tenure -> state.layout()
+                .map(epochState -> state.layout()
                         .inputs()
-                        .get(state.layout().stageOf(tenure.range().partition()))
+                        .get(state.layout().stageOf(epochState.range().partition()))
                         .stage())
                 .filter(stage -> !needs.givenUp().contains(stage))
                 .findFirst()
@@ -234,7 +235,7 @@ public final class GraphDrainer {
                 context.job(),
                 needsOf(Objects.requireNonNull(offers.get(offer)).offer()),
                 state.layout().has(Feature.CLOSING_CUTS));
-        Cut.rehearse(plan.rehearsal(), context, roster, timeout(), result -> {
+        Cut.rehearse(plan.rehearsal(), context, heartbeats, timeout(), result -> {
             rehearsing = false;
             refusedOffer = Optional.empty();
             if (result instanceof Result.Failed<List<Checkpoint>> failed) {
@@ -268,7 +269,7 @@ public final class GraphDrainer {
                 }
             }
         });
-        log(drain, () -> Cut.stepOf(drain.stop(), next.visits(), context, roster, timeout(), onCut));
+        log(drain, () -> Cut.stepOf(drain.stop(), next.visits(), context, heartbeats, timeout(), onCut));
     }
 
     private void complete(DrainPlan plan, LoggedGraph.Drain last, SortedMap<Integer, List<Checkpoint>> closed) {
@@ -329,14 +330,14 @@ public final class GraphDrainer {
         LOG.warn("The job goes on with its present graph for now, since {}", why);
         lastFailure = why;
         nextAttemptNanos = context.nanos()
-                + ((TIMEOUTS_BETWEEN_ATTEMPTS * context.failureTimeoutNanos()) << Math.min(callOffs++, MOST_DOUBLINGS));
+                + ((TIMEOUTS_BETWEEN_ATTEMPTS * context.failureTimeoutNanos()) << Math.min(callOffs++, MAX_DOUBLINGS));
         context.decisions().decide(new ControlEvent.GraphDraining(Optional.empty()));
     }
 
     /** For one step, which is a commit and its outputs. */
     private Duration timeout() {
         long slowestMillis = state.members().stream()
-                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .flatMap(member -> heartbeats.reportOf(member.term()).stream())
                 .mapToLong(Report::commitTimeoutMillis)
                 .max()
                 .orElse(0);

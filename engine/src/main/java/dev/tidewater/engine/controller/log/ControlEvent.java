@@ -300,7 +300,7 @@ public sealed interface ControlEvent {
             @Field(4) long nextTerm,
             @Field(5) long nextEpoch,
             @Field(6) List<Member> members,
-            @Field(7) List<EpochState> tenures,
+            @Field(7) List<EpochState> epochStates,
             @Field(8) List<Long> journalEnds,
             @Field(9) List<PastPlan> history,
             @Field(10) SchemaHistory provenance,

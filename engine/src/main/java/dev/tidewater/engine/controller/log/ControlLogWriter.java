@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 public final class ControlLogWriter {
     private static final Logger LOG = LoggerFactory.getLogger(ControlLogWriter.class);
     private static final int COLLECTIONS_PER_RESTATEMENT = 12;
-    private static final int MOST_WAITING_EFFECTS = 10_000;
+    private static final int MAX_WAITING_EFFECTS = 10_000;
 
     /** The log takes longer than this to lose its leader, get one that lacks its tail, and take a claim. */
     private static final int TIMEOUTS_OF_LONG_SILENCE = 3;
@@ -74,7 +74,7 @@ public final class ControlLogWriter {
                 piece -> new ControlRecord.Part(generation, appender.address(), piece));
         this.restatedNanos = ports.loop().nanos();
         showSignOfLife();
-        ports.loop().schedule(pulse(), this::watchStart);
+        ports.loop().schedule(keepAliveInterval(), this::watchStart);
     }
 
     /** The claim itself may lie where the log has lost a record of this leader's, and have been trimmed. */
@@ -128,7 +128,7 @@ public final class ControlLogWriter {
 
     /** Whether so many effects wait for the log that whatever will be asked for again should add no more. */
     public boolean isBacklogged() {
-        return afterUnsent.size() + (appender.isBusy() ? afterInFlight.size() : 0) >= MOST_WAITING_EFFECTS;
+        return afterUnsent.size() + (appender.isBusy() ? afterInFlight.size() : 0) >= MAX_WAITING_EFFECTS;
     }
 
     public Optional<Problem> problem() {
@@ -189,10 +189,10 @@ public final class ControlLogWriter {
         if (afterUnsent.isEmpty()) {
             whenConfirmed(() -> {});
         }
-        ports.loop().schedule(pulse(), this::showSignOfLife);
+        ports.loop().schedule(keepAliveInterval(), this::showSignOfLife);
     }
 
-    private Duration pulse() {
+    private Duration keepAliveInterval() {
         return settings.failureTimeout().dividedBy(4);
     }
 
@@ -206,7 +206,7 @@ public final class ControlLogWriter {
                 // It may be a successor that has trimmed it.
                 whenConfirmed(() -> onTrimmedTo(extent.start()));
             }
-            ports.loop().schedule(pulse(), this::watchStart);
+            ports.loop().schedule(keepAliveInterval(), this::watchStart);
         });
     }
 
@@ -269,7 +269,7 @@ public final class ControlLogWriter {
             ports.log().trim(log, offset, result -> ports.witness().saw(CoverageMark.CONTROL_LOG_TRIMMED));
             return;
         }
-        int count = Math.min(leftOut.size(), DuplicateMonitor.MOST_PER_RECORD);
+        int count = Math.min(leftOut.size(), DuplicateMonitor.MAX_PER_RECORD);
         decide(new ControlEvent.CopiesAwaited(leftOut.subList(0, count).stream()
                 .filter(state.repeats()::isAwaited)
                 .toList()));

@@ -42,7 +42,7 @@ public final class ControlState {
     // Terms and epochs begin in the order of their numbers, so these two are sorted.
     private final Map<Term, Member> members = new LinkedHashMap<>();
     private final LastRanges lastRanges = new LastRanges();
-    private final Map<Epoch, EpochState> tenures = new LinkedHashMap<>();
+    private final Map<Epoch, EpochState> epochStates = new LinkedHashMap<>();
     private final Map<Epoch, Checkpoint> fallbacks = new LinkedHashMap<>();
     private final SchemaIndex schemas = new SchemaIndex();
     private final Map<Integer, Set<Epoch>> byPartition = new HashMap<>();
@@ -129,22 +129,22 @@ public final class ControlState {
                 layout.ifPresent(present -> outputs.scopes().onPlanned(planned.moves(), present));
             }
             case ControlEvent.Adopted(Epoch epoch) -> {
-                put(tenure(epoch).asAdopted());
+                put(epochState(epoch).asAdopted());
                 dropNeedlessFallbacksAround(epoch);
             }
             case ControlEvent.Closed(Checkpoint closing) -> {
-                put(tenure(closing.epoch()).closedAt(closing));
+                put(epochState(closing.epoch()).closedAt(closing));
                 dropNeedlessFallbacksAround(closing.epoch());
             }
             case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
-                lastRanges.onTermEnded(member(term).id(), tenuresOf(term), this::isGivenAway);
+                lastRanges.onTermEnded(member(term).id(), epochStatesOf(term), this::isGivenAway);
                 remove(member(term));
                 tails.onTermEnded(term);
                 outputs.onTermEnded(term);
             }
-            case ControlEvent.Retired(Epoch epoch) -> remove(tenure(epoch));
+            case ControlEvent.Retired(Epoch epoch) -> remove(epochState(epoch));
             case ControlEvent.Advanced(Term term, RecoveryPoint point) ->
                 members.put(term, member(term).advancedTo(point));
             case ControlEvent.OutputResumed resumed
@@ -164,9 +164,9 @@ public final class ControlState {
     }
 
     private void dropNeedlessFallbacksAround(Epoch epoch) {
-        Stream.concat(Stream.of(epoch), tenure(epoch).predecessors().stream())
-                .filter(it -> findTenure(it)
-                        .filter(tenure -> !tenure.isClosed() || needsTheJournal(tenure))
+        Stream.concat(Stream.of(epoch), epochState(epoch).predecessors().stream())
+                .filter(it -> findEpochState(it)
+                        .filter(epochState -> !epochState.isClosed() || needsTheJournal(epochState))
                         .isEmpty())
                 .forEach(fallbacks::remove);
     }
@@ -215,7 +215,7 @@ public final class ControlState {
                 nextTerm,
                 nextEpoch,
                 List.copyOf(members.values()),
-                List.copyOf(tenures.values()),
+                List.copyOf(epochStates.values()),
                 List.copyOf(journalEnds),
                 List.copyOf(history),
                 provenance,
@@ -390,27 +390,27 @@ public final class ControlState {
     }
 
     /** Oldest first. */
-    public Collection<EpochState> tenures() {
-        return tenures.values();
+    public Collection<EpochState> epochStates() {
+        return epochStates.values();
     }
 
-    public Optional<EpochState> findTenure(Epoch epoch) {
-        return Optional.ofNullable(tenures.get(epoch));
+    public Optional<EpochState> findEpochState(Epoch epoch) {
+        return Optional.ofNullable(epochStates.get(epoch));
     }
 
-    public EpochState tenure(Epoch epoch) {
-        return findTenure(epoch).orElseThrow();
+    public EpochState epochState(Epoch epoch) {
+        return findEpochState(epoch).orElseThrow();
     }
 
-    public Stream<EpochState> tenuresOf(Term owner) {
-        return byOwner.getOrDefault(owner, Set.of()).stream().map(this::tenure);
+    public Stream<EpochState> epochStatesOf(Term owner) {
+        return byOwner.getOrDefault(owner, Set.of()).stream().map(this::epochState);
     }
 
     /** Oldest first. */
     public Stream<EpochState> overlapping(Range range) {
         return byPartition.getOrDefault(range.partition(), Set.of()).stream()
-                .map(this::tenure)
-                .filter(tenure -> tenure.range().overlaps(range));
+                .map(this::epochState)
+                .filter(epochState -> epochState.range().overlaps(range));
     }
 
     /** The epochs that hold these keys now, oldest first. */
@@ -424,26 +424,32 @@ public final class ControlState {
 
     /** Whether no later epoch has been given its keys. */
     public boolean isCurrent(Epoch epoch) {
-        return findTenure(epoch).filter(EpochState::isCurrent).isPresent();
+        return findEpochState(epoch).filter(EpochState::isCurrent).isPresent();
     }
 
     /** Whether its owner may still commit it. */
     public boolean isOpen(Epoch epoch) {
-        return findTenure(epoch).filter(tenure -> !tenure.isClosed()).isPresent();
+        return findEpochState(epoch)
+                .filter(epochState -> !epochState.isClosed())
+                .isPresent();
     }
 
     /** Whether a closed epoch's checkpoint is still the only way to find some of its keys' state. */
     public boolean isBuiltOn(EpochState closed) {
         return closed.isCurrent()
                 || closed.successors().stream()
-                        .anyMatch(epoch -> findTenure(epoch)
+                        .anyMatch(epoch -> findEpochState(epoch)
                                 .filter(next -> !next.standsAlone())
                                 .isPresent());
     }
 
     /** Whether an epoch is closed, and some of its keys' state can still be found only through its spans. */
-    public boolean needsTheJournal(EpochState tenure) {
-        return tenure.closing().filter(closing -> !closing.spans().isEmpty()).isPresent() && isBuiltOn(tenure);
+    public boolean needsTheJournal(EpochState epochState) {
+        return epochState
+                        .closing()
+                        .filter(closing -> !closing.spans().isEmpty())
+                        .isPresent()
+                && isBuiltOn(epochState);
     }
 
     private void create(ControlEvent.Created created) {
@@ -465,8 +471,8 @@ public final class ControlState {
             setRole(member.term(), Role.LEAVING);
         }
         setProvenance(changed.provenance());
-        List.copyOf(tenures.values()).stream()
-                .filter(tenure -> !next.ids().has(tenure.range().partition()))
+        List.copyOf(epochStates.values()).stream()
+                .filter(epochState -> !next.ids().has(epochState.range().partition()))
                 .forEach(this::remove);
         hungCalls.removeIf(call -> next.numberOf(call.site().stage()) < 0);
         changed.starts().forEach(this::startFrom);
@@ -478,10 +484,10 @@ public final class ControlState {
     }
 
     /** A leaving worker may only be restarting, and then it is to get its ranges back. */
-    private boolean isGivenAway(EpochState tenure) {
-        return member(tenure.owner()).role() == Role.ACTIVE
-                && overlapping(tenure.range())
-                        .anyMatch(other -> other.adopted() && other.epoch().compareTo(tenure.epoch()) > 0);
+    private boolean isGivenAway(EpochState epochState) {
+        return member(epochState.owner()).role() == Role.ACTIVE
+                && overlapping(epochState.range())
+                        .anyMatch(other -> other.adopted() && other.epoch().compareTo(epochState.epoch()) > 0);
     }
 
     private void move(List<ControlEvent.Move> moves) {
@@ -495,10 +501,10 @@ public final class ControlState {
                         false,
                         Optional.empty()))
                 .toList();
-        for (EpochState tenure : begun) {
-            tenure.predecessors().forEach(epoch -> put(tenure(epoch).succeededBy(tenure.epoch())));
-            put(tenure);
-            nextEpoch = tenure.epoch().number() + 1;
+        for (EpochState epochState : begun) {
+            epochState.predecessors().forEach(epoch -> put(epochState(epoch).succeededBy(epochState.epoch())));
+            put(epochState);
+            nextEpoch = epochState.epoch().number() + 1;
         }
     }
 
@@ -525,20 +531,21 @@ public final class ControlState {
         members.put(term, member(term).withRole(role));
     }
 
-    private void put(EpochState tenure) {
-        tenures.put(tenure.epoch(), tenure);
+    private void put(EpochState epochState) {
+        epochStates.put(epochState.epoch(), epochState);
         byPartition
-                .computeIfAbsent(tenure.range().partition(), partition -> new TreeSet<>())
-                .add(tenure.epoch());
-        byOwner.computeIfAbsent(tenure.owner(), owner -> new TreeSet<>()).add(tenure.epoch());
+                .computeIfAbsent(epochState.range().partition(), partition -> new TreeSet<>())
+                .add(epochState.epoch());
+        byOwner.computeIfAbsent(epochState.owner(), owner -> new TreeSet<>()).add(epochState.epoch());
     }
 
-    private void remove(EpochState tenure) {
-        tenures.remove(tenure.epoch());
-        fallbacks.remove(tenure.epoch());
-        Objects.requireNonNull(byPartition.get(tenure.range().partition())).remove(tenure.epoch());
+    private void remove(EpochState epochState) {
+        epochStates.remove(epochState.epoch());
+        fallbacks.remove(epochState.epoch());
+        Objects.requireNonNull(byPartition.get(epochState.range().partition())).remove(epochState.epoch());
         byOwner.computeIfPresent(
-                tenure.owner(), (owner, epochs) -> epochs.remove(tenure.epoch()) && epochs.isEmpty() ? null : epochs);
+                epochState.owner(),
+                (owner, epochs) -> epochs.remove(epochState.epoch()) && epochs.isEmpty() ? null : epochs);
     }
 
     private void restore(ControlEvent.Restated restated) {
@@ -553,8 +560,8 @@ public final class ControlState {
         nextEpoch = restated.nextEpoch();
         List.copyOf(members.values()).forEach(this::remove);
         restated.members().forEach(this::add);
-        List.copyOf(tenures.values()).forEach(this::remove);
-        restated.tenures().forEach(this::put);
+        List.copyOf(epochStates.values()).forEach(this::remove);
+        restated.epochStates().forEach(this::put);
         history.clear();
         history.addAll(restated.history());
         journalEnds.clear();

@@ -30,9 +30,10 @@ public final class LastRanges {
     }
 
     /** A term that had begun no range has left the disk as it was. */
-    void onTermEnded(String id, Stream<EpochState> tenures, Predicate<EpochState> isHandedOver) {
-        List<Held> ranges = tenures.filter(EpochState::adopted)
-                .map(tenure -> new Held(tenure.epoch(), tenure.range(), isHandedOver.test(tenure)))
+    void onTermEnded(String id, Stream<EpochState> epochStates, Predicate<EpochState> isHandedOver) {
+        List<Held> ranges = epochStates
+                .filter(EpochState::adopted)
+                .map(epochState -> new Held(epochState.epoch(), epochState.range(), isHandedOver.test(epochState)))
                 .toList();
         if (!ranges.isEmpty()) {
             byId.putLast(id, ranges);

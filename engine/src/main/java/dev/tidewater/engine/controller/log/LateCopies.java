@@ -46,16 +46,16 @@ public final class LateCopies {
 
     LoggedRepeats restate() {
         return new LoggedRepeats(
-                awaited.stream().limit(DuplicateMonitor.MOST_PER_RECORD).toList(), found, accepted);
+                awaited.stream().limit(DuplicateMonitor.MAX_PER_RECORD).toList(), found, accepted);
     }
 
     List<LateCopy> beyondRestatement() {
-        return awaited.stream().skip(DuplicateMonitor.MOST_PER_RECORD).toList();
+        return awaited.stream().skip(DuplicateMonitor.MAX_PER_RECORD).toList();
     }
 
     /** The leader may fail before it has logged the rest again, so a full restatement takes away none that earlier records gave. */
     void restore(LoggedRepeats restated) {
-        if (restated.awaited().size() < DuplicateMonitor.MOST_PER_RECORD) {
+        if (restated.awaited().size() < DuplicateMonitor.MAX_PER_RECORD) {
             awaited.clear();
         }
         awaited.addAll(restated.awaited());
@@ -66,6 +66,6 @@ public final class LateCopies {
     private static List<LateCopy.Repeat> lastOf(List<LateCopy.Repeat> earlier, List<LateCopy.Repeat> later) {
         List<LateCopy.Repeat> all =
                 Stream.concat(earlier.stream(), later.stream()).distinct().toList();
-        return List.copyOf(all.subList(Math.max(0, all.size() - DuplicateMonitor.MOST_PER_RECORD), all.size()));
+        return List.copyOf(all.subList(Math.max(0, all.size() - DuplicateMonitor.MAX_PER_RECORD), all.size()));
     }
 }

@@ -53,10 +53,10 @@ public final class LoggedTails {
             @Field(260) List<Term> goneTerms) {}
 
     /** A restatement holds them all, in one record. */
-    private static final int MOST_UNCHECKED = 4_096;
+    private static final int MAX_UNCHECKED = 4_096;
 
     /** These come to about 3 MB. */
-    private static final int MOST_LATE = 1 << 18;
+    private static final int MAX_LATE = 1 << 18;
 
     private final Receipts receipts = new Receipts();
     private final Receipts lostOutputs = new Receipts();
@@ -173,14 +173,14 @@ public final class LoggedTails {
     }
 
     public int roomForUnchecked() {
-        return Math.max(0, MOST_UNCHECKED - unchecked.size());
+        return Math.max(0, MAX_UNCHECKED - unchecked.size());
     }
 
     /** One term always fits. */
     public boolean hasRoomForLate(int count) {
         return count == 0
                 || late.isEmpty()
-                || late.values().stream().mapToInt(Set::size).sum() + count <= MOST_LATE;
+                || late.values().stream().mapToInt(Set::size).sum() + count <= MAX_LATE;
     }
 
     /** Those that have answered, and are asked again until no batch can still arrive. */

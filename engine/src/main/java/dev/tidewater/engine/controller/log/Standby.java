@@ -48,7 +48,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         UnreachedPartitions unreached();
 
         /** Outlasts a standby, to be of use to the leader that it becomes. */
-        StandbyRoster roster();
+        StandbyHeartbeats heartbeats();
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -110,7 +110,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         this.obstacle = obstacle;
         this.heir = heir;
         heir.unanswered().follow(state);
-        heir.roster().follow(state);
+        heir.heartbeats().follow(state);
         long timeoutNanos = settings.failureTimeout().toNanos();
         this.patienceNanos = 3 * timeoutNanos / 2 + ports.random().nextLong(timeoutNanos);
         this.quietSinceNanos = ports.loop().nanos();
@@ -295,7 +295,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     }
 
     private void lookForLeader() {
-        leaderIsGone = leader.filter(address -> heir.roster().isLeaderGone(address, leaderHeardNanos))
+        leaderIsGone = leader.filter(address -> heir.heartbeats().isLeaderGone(address, leaderHeardNanos))
                 .isPresent();
     }
 

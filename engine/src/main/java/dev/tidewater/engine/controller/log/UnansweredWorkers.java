@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 public final class UnansweredWorkers {
     private static final int TIMEOUTS_OF_PATIENCE = 6;
     private static final int TIMEOUTS_REMEMBERED = 2;
-    private static final int MOST_DOUBLINGS = 16;
+    private static final int MAX_DOUBLINGS = 16;
     private static final long FORGOTTEN_AFTER_NANOS = Duration.ofHours(2).toNanos();
 
     /** One worker that says so. */
@@ -108,7 +108,7 @@ public final class UnansweredWorkers {
     }
 
     void onClaim() {
-        doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
+        doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
         claimedNanos = loop.nanos();
         waitAfresh();
     }

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class UnreachedPartitions {
     private static final int TIMEOUTS_OF_PATIENCE = 6;
-    private static final int MOST_DOUBLINGS = 16;
+    private static final int MAX_DOUBLINGS = 16;
     private static final long FORGOTTEN_AFTER_NANOS = Duration.ofHours(2).toNanos();
 
     private final Loop loop;
@@ -55,7 +55,7 @@ public final class UnreachedPartitions {
     }
 
     void onClaim() {
-        doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
+        doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
         claimedNanos = loop.nanos();
         note(List.of());
     }

@@ -34,7 +34,7 @@ public final class Admissions {
      * Kafka is asked for one producer id after another. A longer queue for them would time out as a whole, along with the
      * questions that fencing has to ask.
      */
-    private static final int MOST_UNDER_WAY = 64;
+    private static final int MAX_UNDER_WAY = 64;
 
     private final LeaderContext context;
     private final Log log;
@@ -86,7 +86,7 @@ public final class Admissions {
         }
         if (holder.isPresent()) {
             waiting.put(id, context.nanos());
-        } else if (!underWay.containsKey(id) && underWay.size() < MOST_UNDER_WAY) {
+        } else if (!underWay.containsKey(id) && underWay.size() < MAX_UNDER_WAY) {
             waiting.remove(id);
             admit(join, freeJournal());
         }

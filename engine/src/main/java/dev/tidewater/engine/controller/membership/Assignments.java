@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 public final class Assignments {
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Set<Term> toSend = new TreeSet<>();
     private final List<Address> upToDate = new ArrayList<>();
 
@@ -44,10 +44,10 @@ public final class Assignments {
 
     private List<HeldRecord> heldRecords = List.of();
 
-    public Assignments(LeaderContext context, HeartbeatTracker roster) {
+    public Assignments(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
     }
 
@@ -63,7 +63,7 @@ public final class Assignments {
     public void onEvent(ControlEvent event) {
         switch (event) {
             case ControlEvent.Admitted admitted -> {
-                roster.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
+                heartbeats.onAdmitted(admitted.admission().term(), admitted.timeoutMillis());
                 changed(admitted.admission().term());
                 tellOfAbandonedWindows(admitted.code().schema());
             }
@@ -77,14 +77,14 @@ public final class Assignments {
             case ControlEvent.Closed(Checkpoint closing) -> changed(closing.range());
             case ControlEvent.OutputsPending(PendingOutputs pending) -> changed(pending.range());
             case ControlEvent.Retired(Epoch epoch) ->
-                changed(state.tenure(epoch).range());
+                changed(state.epochState(epoch).range());
             case ControlEvent.TermEnded ended ->
-                state.tenuresOf(ended.term()).forEach(tenure -> {
+                state.epochStatesOf(ended.term()).forEach(epochState -> {
                     fencedNanos = Optional.of(context.nanos());
-                    changed(tenure.range());
+                    changed(epochState.range());
                 });
             case ControlEvent.OutputResumed resumed -> {
-                if (roster.isAlive(resumed.term())) {
+                if (heartbeats.isAlive(resumed.term())) {
                     changed(resumed.term());
                 }
             }
@@ -127,7 +127,7 @@ public final class Assignments {
     }
 
     public void acknowledge(Member member, long version) {
-        HeartbeatTracker.Presence presence = roster.of(member.term());
+        HeartbeatTracker.Presence presence = heartbeats.of(member.term());
         if (version >= presence.sentVersion) {
             presence.behindSinceNanos = Long.MAX_VALUE;
         }
@@ -190,15 +190,15 @@ public final class Assignments {
     }
 
     private void changedForAll() {
-        state.members().stream().map(Member::term).filter(roster::isAlive).forEach(this::changed);
+        state.members().stream().map(Member::term).filter(heartbeats::isAlive).forEach(this::changed);
     }
 
     private void changed(Range range) {
-        OutputInheritance.ownersAround(state, range).filter(roster::isAlive).forEach(this::changed);
+        OutputInheritance.ownersAround(state, range).filter(heartbeats::isAlive).forEach(this::changed);
     }
 
     private void changed(Term term) {
-        roster.of(term).neededVersion = state.version() + 1;
+        heartbeats.of(term).neededVersion = state.version() + 1;
         resend(term);
     }
 
@@ -206,7 +206,8 @@ public final class Assignments {
     private void send() {
         for (Term term : toSend) {
             state.findMember(term).filter(this::hasNoneWaiting).ifPresent(member -> {
-                List<Grant> grants = state.tenuresOf(term).map(this::grantOf).toList();
+                List<Grant> grants =
+                        state.epochStatesOf(term).map(this::grantOf).toList();
                 Message.Assignment assignment = new Message.Assignment(
                         context.exchange().address(),
                         state.version(),
@@ -216,7 +217,7 @@ public final class Assignments {
                                 .orElse(state.layout()),
                         member.admission(),
                         grants,
-                        state.isDismissed(member) && !roster.isBeingReplaced(term),
+                        state.isDismissed(member) && !heartbeats.isBeingReplaced(term),
                         state.remedies().standing(),
                         member.resumptions(),
                         hungCallsFor(member, grants),
@@ -229,7 +230,7 @@ public final class Assignments {
                                 .filter(scope -> !scope.isAll()),
                         OutputInheritance.heirsOf(state, term),
                         abandonedWindowsOf(member));
-                HeartbeatTracker.Presence presence = roster.of(term);
+                HeartbeatTracker.Presence presence = heartbeats.of(term);
                 presence.builtVersion = assignment.version();
                 context.decisions().whenDurable(() -> {
                     presence.untold = false;
@@ -246,7 +247,7 @@ public final class Assignments {
     private Optional<Long> findIdleUntilWatermark() {
         long lowest = Long.MAX_VALUE;
         for (Member member : state.members()) {
-            Optional<Long> own = roster.reportOf(member.term()).flatMap(Report::idleUntilWatermark);
+            Optional<Long> own = heartbeats.reportOf(member.term()).flatMap(Report::idleUntilWatermark);
             if (own.isEmpty()) {
                 return own;
             }
@@ -258,7 +259,7 @@ public final class Assignments {
     /** Those in the workers' last checkpoints. */
     private List<HeldRecord> findHeldRecords() {
         Stream<Checkpoint> reported = state.members().stream()
-                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .flatMap(member -> heartbeats.reportOf(member.term()).stream())
                 .flatMap(report -> report.restatement().checkpoints().stream());
         return reported.filter(
                         checkpoint -> !checkpoint.source().futureRecords().isEmpty()
@@ -278,7 +279,7 @@ public final class Assignments {
 
     /** While the control log takes no writes, each of a worker's heartbeats would otherwise add another copy to the queue. */
     private boolean hasNoneWaiting(Member member) {
-        HeartbeatTracker.Presence presence = roster.of(member.term());
+        HeartbeatTracker.Presence presence = heartbeats.of(member.term());
         return presence.builtVersion <= presence.sentVersion || presence.builtVersion < presence.neededVersion;
     }
 
@@ -305,38 +306,39 @@ public final class Assignments {
                                 .anyMatch(reader -> reader == range.partition()));
     }
 
-    private Grant grantOf(EpochState tenure) {
-        List<EpochState> predecessors = tenure.standsAlone()
+    private Grant grantOf(EpochState epochState) {
+        List<EpochState> predecessors = epochState.standsAlone()
                 ? List.of()
-                : tenure.predecessors().stream().map(state::tenure).toList();
-        List<Grant.Source> sources = state.overlapping(tenure.range())
-                .filter(earlier -> earlier.epoch().compareTo(tenure.epoch()) < 0)
+                : epochState.predecessors().stream().map(state::epochState).toList();
+        List<Grant.Source> sources = state.overlapping(epochState.range())
+                .filter(earlier -> earlier.epoch().compareTo(epochState.epoch()) < 0)
                 .flatMap(earlier ->
                         addressOf(earlier)
                                 .map(address -> new Grant.Source(earlier.epoch(), earlier.range(), address))
                                 .stream())
                 .toList();
         return new Grant(
-                tenure.epoch(),
-                tenure.range(),
+                epochState.epoch(),
+                epochState.range(),
                 predecessors.stream()
                         .map(earlier -> new Grant.Predecessor(earlier.epoch(), earlier.closing()))
                         .toList(),
                 predecessors.stream()
-                        .mapToLong(earlier -> roster.statusOf(earlier)
+                        .mapToLong(earlier -> heartbeats
+                                .statusOf(earlier)
                                 .map(status -> status.bySource().getFirst().offset())
                                 .orElse(-1L))
                         .min()
                         .orElse(-1),
                 sources.reversed(),
-                tenure.successors().stream()
+                epochState.successors().stream()
                         .map(epoch -> new Grant.Successor(
-                                epoch, state.findTenure(epoch).flatMap(this::addressOf)))
+                                epoch, state.findEpochState(epoch).flatMap(this::addressOf)))
                         .toList(),
-                tenure.isClosed());
+                epochState.isClosed());
     }
 
-    private Optional<Address> addressOf(EpochState tenure) {
-        return state.findMember(tenure.owner()).map(Member::address);
+    private Optional<Address> addressOf(EpochState epochState) {
+        return state.findMember(epochState.owner()).map(Member::address);
     }
 }

@@ -31,7 +31,7 @@ public final class Challenges {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final StoreGuard guard;
     private final long generation;
     private final Map<Address, Waiter> waiters = new LinkedHashMap<>();
@@ -46,11 +46,11 @@ public final class Challenges {
     private long exchanges = -1;
 
     /** @param context with a store that takes uploads only while it has the job's marker */
-    public Challenges(LeaderContext context, HeartbeatTracker roster, StoreGuard guard, long generation) {
+    public Challenges(LeaderContext context, HeartbeatTracker heartbeats, StoreGuard guard, long generation) {
         this.guard = guard;
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.generation = generation;
     }
 
@@ -77,7 +77,7 @@ public final class Challenges {
             return;
         }
         List<Member> alive = state.members().stream()
-                .filter(member -> roster.isAlive(member.term()))
+                .filter(member -> heartbeats.isAlive(member.term()))
                 .toList();
         if (exchanges != guard.exchanges()) {
             exchanges = guard.exchanges();
@@ -86,7 +86,8 @@ public final class Challenges {
                     member -> challenge(member.address(), member.admission().nonce(), firstSerial));
         }
         List<StoreCheck> checks = alive.stream()
-                .map(member -> roster.reportOf(member.term()).map(Report::store).orElse(StoreCheck.NONE))
+                .map(member ->
+                        heartbeats.reportOf(member.term()).map(Report::store).orElse(StoreCheck.NONE))
                 .toList();
         boolean noneObjects = checks.stream()
                 .allMatch(check -> !check.disputes()
@@ -129,7 +130,8 @@ public final class Challenges {
     }
 
     private boolean isUnproven(Member member) {
-        return roster.reportOf(member.term())
+        return heartbeats
+                .reportOf(member.term())
                 .filter(report -> report.store().met().isEmpty())
                 .isPresent();
     }

@@ -31,7 +31,7 @@ record FailoverCost(long landingNanos, long stallNanos) {
     }
 
     /**
-     * The harm of a stretch of lateness, where 1 is that of the failover. Lateness counts by its square, so a little is borne for long.
+     * The harm of a stretch of lateness, where 1 is that of the failover. StateWaitTracker counts by its square, so a little is borne for long.
      * A backlog counts for no more than the stall does, since it may be older than the trouble.
      */
     double harmOf(long lateNanos, long forNanos) {

@@ -29,7 +29,7 @@ public final class FailureDetector {
     private static final int TIMEOUTS_OF_LONG_PATIENCE = 20;
 
     private final LeaderContext context;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
     private final SilenceRule silence;
@@ -45,19 +45,19 @@ public final class FailureDetector {
 
     public FailureDetector(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Admissions admissions,
             BooleanSupplier storeLacksRuns,
             BooleanSupplier storeAnswers,
             BiConsumer<Member, String> fence) {
         this.context = context;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.admissions = admissions;
         this.fence = fence;
-        this.silence = new SilenceRule(context, roster, storeAnswers);
-        this.sickWorkers = new SickWorkers(context, roster, storeLacksRuns, fence);
+        this.silence = new SilenceRule(context, heartbeats, storeAnswers);
+        this.sickWorkers = new SickWorkers(context, heartbeats, storeLacksRuns, fence);
         this.slowWorkers = new SlowWorkers(
-                context, roster, () -> storeAnswers.getAsBoolean() && !storeLacksRuns.getAsBoolean(), fence);
+                context, heartbeats, () -> storeAnswers.getAsBoolean() && !storeLacksRuns.getAsBoolean(), fence);
         this.lastTickNanos = context.nanos();
         this.nextStallFenceNanos = context.nanos();
     }
@@ -75,7 +75,7 @@ public final class FailureDetector {
     public void onJoin(Message.Join join) {
         for (Member member : context.state().members()) {
             if (Admissions.wouldReplace(join, member.admission())) {
-                roster.of(member.term()).abandoned = true;
+                heartbeats.of(member.term()).abandoned = true;
             }
         }
         slowWorkers.onJoin(join);
@@ -85,11 +85,11 @@ public final class FailureDetector {
     public void onDisconnect(Address peer) {
         for (Member member : context.state().members()) {
             if (member.address().equals(peer)
-                    && context.nanos() < roster.of(member.term()).countsDisconnectsUntilNanos) {
-                HeartbeatTracker.Presence presence = roster.of(member.term());
+                    && context.nanos() < heartbeats.of(member.term()).countsDisconnectsUntilNanos) {
+                HeartbeatTracker.Presence presence = heartbeats.of(member.term());
                 long graceNanos = ++presence.disconnects > 1 ? 0 : presence.timeoutNanos / 3;
                 presence.deadlineNanos = Math.min(presence.deadlineNanos, context.nanos() + graceNanos);
-                if (presence.disconnects == 1 && roster.isAlive(member.term())) {
+                if (presence.disconnects == 1 && heartbeats.isAlive(member.term())) {
                     // Only once, since each refusal is another disconnect.
                     context.ports().network().connect(peer);
                 }
@@ -106,23 +106,23 @@ public final class FailureDetector {
         lastTickNanos = now;
 
         List<Member> alive = context.state().members().stream()
-                .filter(member -> roster.isAlive(member.term()))
+                .filter(member -> heartbeats.isAlive(member.term()))
                 .toList();
         silence.tick(alive, now);
         answered = 0;
         unanswered = 0;
         for (Member member : alive) {
-            HeartbeatTracker.Presence presence = roster.of(member.term());
+            HeartbeatTracker.Presence presence = heartbeats.of(member.term());
             presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
-            if (roster.isResponsive(member.term())) {
+            if (heartbeats.isResponsive(member.term())) {
                 answered += presence.unanswered ? 0 : 1;
                 unanswered += presence.unanswered ? 1 : 0;
             }
         }
         context.decisions().noteWhetherAlone(answered + unanswered == 0);
         // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
-        if (alive.stream().anyMatch(member -> roster.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
-            alive.forEach(member -> check(member, roster.of(member.term()), now));
+        if (alive.stream().anyMatch(member -> heartbeats.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
+            alive.forEach(member -> check(member, heartbeats.of(member.term()), now));
         }
         sickWorkers.tick(alive);
         slowWorkers.tick(now);
@@ -197,7 +197,7 @@ public final class FailureDetector {
     }
 
     private void fenceForSilence(Member member, String why) {
-        HeartbeatTracker.Presence presence = roster.of(member.term());
+        HeartbeatTracker.Presence presence = heartbeats.of(member.term());
         if (!presence.abandoned) {
             silence.noteFence(context.nanos());
         }

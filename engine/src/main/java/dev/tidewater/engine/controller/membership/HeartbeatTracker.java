@@ -3,7 +3,7 @@ package dev.tidewater.engine.controller.membership;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
-import dev.tidewater.engine.controller.log.StandbyRoster;
+import dev.tidewater.engine.controller.log.StandbyHeartbeats;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Reachability;
@@ -104,11 +104,11 @@ public final class HeartbeatTracker {
     }
 
     private final LeaderContext context;
-    private final StandbyRoster overheard;
+    private final StandbyHeartbeats overheard;
     private final Reachability inputs;
     private final Map<Term, Presence> presences = new HashMap<>();
 
-    public HeartbeatTracker(LeaderContext context, StandbyRoster overheard) {
+    public HeartbeatTracker(LeaderContext context, StandbyHeartbeats overheard) {
         this.overheard = overheard;
         this.context = context;
         this.inputs = new Reachability(
@@ -123,8 +123,10 @@ public final class HeartbeatTracker {
             presence.timeoutNanos = timeoutNanosFor(
                     context.state().findMember(term).map(Member::timeoutMillis).orElse(0L));
             presence.faultChangedNanos = context.nanos();
-            presence.heardNanos =
-                    overheard.lastHeard(term).map(StandbyRoster.Heard::nanos).orElse(presence.faultChangedNanos);
+            presence.heardNanos = overheard
+                    .lastHeard(term)
+                    .map(StandbyHeartbeats.Heard::nanos)
+                    .orElse(presence.faultChangedNanos);
             // It needs time to find this leader, or to start its term.
             presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
             presence.neededVersion = context.state().version();
@@ -325,9 +327,10 @@ public final class HeartbeatTracker {
         return reportOf(term).filter(report -> report.store().wrong()).isPresent();
     }
 
-    public Optional<RangeStatus> statusOf(EpochState tenure) {
-        for (RangeStatus status : reportOf(tenure.owner()).map(Report::ranges).orElse(List.of())) {
-            if (status.epoch().equals(tenure.epoch())) {
+    public Optional<RangeStatus> statusOf(EpochState epochState) {
+        for (RangeStatus status :
+                reportOf(epochState.owner()).map(Report::ranges).orElse(List.of())) {
+            if (status.epoch().equals(epochState.epoch())) {
                 return Optional.of(status);
             }
         }
@@ -335,18 +338,18 @@ public final class HeartbeatTracker {
     }
 
     /** For estimates of load and size, which may also go by what this leader heard as a standby. */
-    public Optional<RangeStatus> lastKnownStatusOf(EpochState tenure) {
-        return reportOf(tenure.owner()).isPresent()
-                ? statusOf(tenure)
-                : overheard.lastHeard(tenure.owner()).stream()
+    public Optional<RangeStatus> lastKnownStatusOf(EpochState epochState) {
+        return reportOf(epochState.owner()).isPresent()
+                ? statusOf(epochState)
+                : overheard.lastHeard(epochState.owner()).stream()
                         .flatMap(heard -> heard.ranges().stream())
-                        .filter(status -> status.epoch().equals(tenure.epoch()))
+                        .filter(status -> status.epoch().equals(epochState.epoch()))
                         .findFirst();
     }
 
-    public boolean hasLanded(EpochState tenure) {
-        return tenure.adopted()
-                && statusOf(tenure)
+    public boolean hasLanded(EpochState epochState) {
+        return epochState.adopted()
+                && statusOf(epochState)
                         .filter(status -> status.phase() == RangeStatus.Phase.SETTLED)
                         .isPresent();
     }

@@ -10,10 +10,10 @@ import java.util.Deque;
  */
 final class MassSilence {
     /** Each time that this many have been fenced, or a twentieth of the fleet if that is more, one timeout is added. */
-    private static final int LEAST_PER_STEP = 16;
+    private static final int MIN_PER_STEP = 16;
 
     private static final int STEPS_PER_FLEET = 20;
-    private static final int MOST_STEPS = 6;
+    private static final int MAX_STEPS = 6;
     private static final int REMEMBERED_TIMEOUTS = 20;
 
     private final long timeoutNanos;
@@ -31,7 +31,7 @@ final class MassSilence {
         while (!fencedNanos.isEmpty() && nowNanos - fencedNanos.getFirst() > REMEMBERED_TIMEOUTS * timeoutNanos) {
             fencedNanos.removeFirst();
         }
-        int steps = fencedNanos.size() / Math.max(LEAST_PER_STEP, fleet / STEPS_PER_FLEET);
-        return Math.min(steps, MOST_STEPS) * timeoutNanos;
+        int steps = fencedNanos.size() / Math.max(MIN_PER_STEP, fleet / STEPS_PER_FLEET);
+        return Math.min(steps, MAX_STEPS) * timeoutNanos;
     }
 }

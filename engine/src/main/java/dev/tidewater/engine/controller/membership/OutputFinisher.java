@@ -180,7 +180,7 @@ final class OutputFinisher {
     /** Logs all that the term leaves, if it ends in the same turn. Returns whether that is anything. */
     boolean logWhatIsLeft() {
         logProgress();
-        state.tenuresOf(term).filter(epoch -> !epoch.isClosed()).toList().forEach(this::logPending);
+        state.epochStatesOf(term).filter(epoch -> !epoch.isClosed()).toList().forEach(this::logPending);
         logEvidence();
         List<PendingOutputs> pending = state.outputs().ownedBy(term);
         PartitionSet left = pending.stream().map(PendingOutputs::partitions).reduce(unfinished(), PartitionSet::union);

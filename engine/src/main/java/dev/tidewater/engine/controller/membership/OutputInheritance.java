@@ -40,7 +40,7 @@ public final class OutputInheritance {
         }
         List<PendingOutputs> own = state.outputs().ownedBy(term);
         Stream<PendingOutputs> earlier = Stream.concat(
-                        state.tenuresOf(term).flatMap(epoch -> before(state, epoch.epoch(), epoch.range())),
+                        state.epochStatesOf(term).flatMap(epoch -> before(state, epoch.epoch(), epoch.range())),
                         own.stream().flatMap(pending -> before(state, pending.epoch(), pending.range())))
                 .filter(pending -> !pending.owner().equals(term))
                 .map(pending -> asSeenBy(state, term, pending))
@@ -73,7 +73,7 @@ public final class OutputInheritance {
     static Optional<PendingOutputs> find(ControlState state, Epoch epoch) {
         return state.outputs()
                 .findPending(epoch)
-                .or(() -> state.findTenure(epoch)
+                .or(() -> state.findEpochState(epoch)
                         .filter(open -> !open.isClosed())
                         // Its owner may have handed it over already, with outputs pending anywhere.
                         .map(open -> new PendingOutputs(epoch, open.range(), open.owner(), PartitionSet.ALL, 0, 0)));

@@ -27,13 +27,13 @@ final class SickWorkers {
     /** A worker looks at its store once in a collection interval, so a shorter silence does not show that it is well. */
     private static final int COLLECTIONS_OF_PATIENCE = 4;
 
-    private static final int MOST_DOUBLINGS = 6;
+    private static final int MAX_DOUBLINGS = 6;
     private static final long FORGOTTEN_AFTER_NANOS = Duration.ofHours(2).toNanos();
     private static final Set<Wait> WAITS_FOR_FILES = Set.of(Wait.STORE, Wait.MEMORY, Wait.STATE);
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
 
     /** A sick worker's disk may then have the last copy, which only it can go on using. */
     private final BooleanSupplier storeLacksRuns;
@@ -47,12 +47,12 @@ final class SickWorkers {
 
     SickWorkers(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             BooleanSupplier storeLacksRuns,
             BiConsumer<Member, String> fence) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.storeLacksRuns = storeLacksRuns;
         this.fence = fence;
     }
@@ -72,7 +72,7 @@ final class SickWorkers {
                     && hasLasted(member.term())
                     && canBeRelieved(member, alive)
                     && !storeLacksRuns.getAsBoolean()) {
-                doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
+                doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
                 replacedNanos = context.nanos();
                 fence.accept(member, fault.get() + ", and another worker has no such trouble");
                 return;
@@ -81,7 +81,7 @@ final class SickWorkers {
     }
 
     List<Problem> problems() {
-        if (!roster.isAnyFit()) {
+        if (!heartbeats.isAnyFit()) {
             return List.of();
         }
         return state.members().stream()
@@ -95,31 +95,35 @@ final class SickWorkers {
 
     /** Workers that have their own load take on more only if its ranges would otherwise stand still. */
     private boolean canBeRelieved(Member sick, List<Member> alive) {
-        boolean failsToRead = roster.reportOf(sick.term()).stream()
+        boolean failsToRead = heartbeats.reportOf(sick.term()).stream()
                 .filter(report -> !report.unreachedInputs().isEmpty())
                 .flatMap(report -> report.ranges().stream())
                 .anyMatch(RangeStatus::mayFailToRead);
-        if (!failsToRead && roster.reportOf(sick.term()).flatMap(Report::fault).isEmpty()) {
+        if (!failsToRead
+                && heartbeats.reportOf(sick.term()).flatMap(Report::fault).isEmpty()) {
             // Its ranges of the input that it cannot reach have moved.
             return false;
         }
         boolean isHeldUp = failsToRead
-                || roster.reportOf(sick.term()).stream()
+                || heartbeats.reportOf(sick.term()).stream()
                         .flatMap(report -> report.ranges().stream())
                         .flatMap(range -> range.waitsFor().stream())
                         .anyMatch(WAITS_FOR_FILES::contains);
         return alive.stream()
                 .filter(other -> other.role() == Role.SPARE || (isHeldUp && other.role() == Role.ACTIVE))
-                .anyMatch(other -> roster.canTakeRanges(other) && hasLasted(other.term()));
+                .anyMatch(other -> heartbeats.canTakeRanges(other) && hasLasted(other.term()));
     }
 
     private Optional<String> faultOf(Term term) {
-        return roster.reportOf(term).filter(_ -> roster.isResponsive(term)).flatMap(_ -> roster.of(term).fault);
+        return heartbeats
+                .reportOf(term)
+                .filter(_ -> heartbeats.isResponsive(term))
+                .flatMap(_ -> heartbeats.of(term).fault);
     }
 
     /** Whether it has been as sick, or as well, as it is now for long enough. */
     private boolean hasLasted(Term term) {
-        return context.nanos() - roster.of(term).faultChangedNanos > patienceNanos();
+        return context.nanos() - heartbeats.of(term).faultChangedNanos > patienceNanos();
     }
 
     private long patienceNanos() {

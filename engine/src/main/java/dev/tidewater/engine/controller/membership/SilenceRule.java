@@ -26,7 +26,7 @@ final class SilenceRule {
     private static final int TIMEOUTS_TO_START = 6;
 
     private final LeaderContext context;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final BooleanSupplier storeAnswers;
     private final MassSilence massSilence;
     private final TakeoverGrace grace;
@@ -41,18 +41,18 @@ final class SilenceRule {
     /** Since when this leader has run without a pause. Taking over is one, in which heartbeats only queue up. */
     private long awakeNanos;
 
-    SilenceRule(LeaderContext context, HeartbeatTracker roster, BooleanSupplier storeAnswers) {
+    SilenceRule(LeaderContext context, HeartbeatTracker heartbeats, BooleanSupplier storeAnswers) {
         this.context = context;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.storeAnswers = storeAnswers;
         this.massSilence = new MassSilence(context.failureTimeoutNanos());
-        this.grace = new TakeoverGrace(context, roster);
+        this.grace = new TakeoverGrace(context, heartbeats);
     }
 
     void tick(List<Member> alive, long now) {
         grace.tick(now);
         long lively = alive.stream()
-                .map(member -> roster.of(member.term()))
+                .map(member -> heartbeats.of(member.term()))
                 .filter(presence -> now - presence.heardNanos < presence.timeoutNanos / 3)
                 .count();
         if (tickedNanos < now - context.settings().heartbeatInterval().toNanos()) {
@@ -67,22 +67,22 @@ final class SilenceRule {
     }
 
     boolean isGone(Member member, long now) {
-        HeartbeatTracker.Presence presence = roster.of(member.term());
+        HeartbeatTracker.Presence presence = heartbeats.of(member.term());
         // When a cut of the leader's own ends, workers are heard again one after another.
-        return roster.knockAt(member).findsNobody()
+        return heartbeats.knockAt(member).findsNobody()
                 && hearsHalf
                 && deafNanos < presence.heardNanos
                 && (extraNanos(now) == 0 || now - presence.heardNanos >= presence.timeoutNanos);
     }
 
     boolean hasBeenSilentTooLong(Member member, long now) {
-        return hasWaitedOut(member, roster.of(member.term()).deadlineNanos, now);
+        return hasWaitedOut(member, heartbeats.of(member.term()).deadlineNanos, now);
     }
 
     /** Whether a deadline has passed, and all that is added to it. */
     boolean hasWaitedOut(Member member, long deadlineNanos, long now) {
-        long patienceNanos = roster.knockAt(member) == Knock.ACCEPTED ? patienceWithAPause(member) : 0;
-        long addedNanos = roster.of(member.term()).abandoned ? 0 : extraNanos(now) + patienceNanos;
+        long patienceNanos = heartbeats.knockAt(member) == Knock.ACCEPTED ? patienceWithAPause(member) : 0;
+        long addedNanos = heartbeats.of(member.term()).abandoned ? 0 : extraNanos(now) + patienceNanos;
         return !grace.isUnderWay(now) && now - addedNanos >= deadlineNanos;
     }
 
@@ -95,12 +95,12 @@ final class SilenceRule {
     private long patienceWithAPause(Member member) {
         long timeoutNanos = context.failureTimeoutNanos();
         if (!storeAnswers.getAsBoolean()) {
-            return timeoutNanos * (roster.isAnyFit() ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE);
+            return timeoutNanos * (heartbeats.isAnyFit() ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE);
         }
-        if (roster.of(member.term()).starting) {
+        if (heartbeats.of(member.term()).starting) {
             return TIMEOUTS_TO_START * timeoutNanos;
         }
-        FailoverCost cost = FailoverCost.of(roster.reportOf(member.term()), context.settings());
+        FailoverCost cost = FailoverCost.of(heartbeats.reportOf(member.term()), context.settings());
         return Math.max(0, cost.stallNanos() - timeoutNanos);
     }
 

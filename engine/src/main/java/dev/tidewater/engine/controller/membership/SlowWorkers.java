@@ -53,7 +53,7 @@ final class SlowWorkers {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final BooleanSupplier storeIsSound;
     private final BiConsumer<Member, String> fence;
     private final SlowBrokers brokers;
@@ -67,12 +67,12 @@ final class SlowWorkers {
     /** @param storeIsSound whether the store could give a new owner all its state */
     SlowWorkers(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             BooleanSupplier storeIsSound,
             BiConsumer<Member, String> fence) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.storeIsSound = storeIsSound;
         this.fence = fence;
         this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true));
@@ -100,10 +100,10 @@ final class SlowWorkers {
 
     void onReport(Member member, Report report) {
         report.checkup().ifPresent(checkup -> onCheckup(member, report, checkup));
-        HeartbeatTracker.Presence presence = roster.of(member.term());
+        HeartbeatTracker.Presence presence = heartbeats.of(member.term());
         if (presence.beingReplaced) {
             followReplacement(member);
-        } else if (member.role() == Role.ACTIVE && roster.isAlive(member.term())) {
+        } else if (member.role() == Role.ACTIVE && heartbeats.isAlive(member.term())) {
             processors.ailmentOf(member.term()).ifPresent(ailment -> replaceIfItWouldGain(member, ailment));
         }
         presence.onProbation = probation.of(member.id()).isPresent();
@@ -134,7 +134,7 @@ final class SlowWorkers {
             } else if (member.role() == Role.ACTIVE) {
                 checkupOf(member)
                         .filter(this::isWorthNaming)
-                        .flatMap(checkup -> roster.of(member.term()).strikes == STRIKES_THAT_LAST
+                        .flatMap(checkup -> heartbeats.of(member.term()).strikes == STRIKES_THAT_LAST
                                 ? ailmentOf(member, checkup, List.of())
                                 : processors.ailmentOf(member.term()))
                         .ifPresent(ailment -> problems.add(WorkerProblem.WORKER_SLOW.of(
@@ -145,7 +145,7 @@ final class SlowWorkers {
     }
 
     private void onCheckup(Member member, Report report, Checkup checkup) {
-        HeartbeatTracker.Presence presence = roster.of(member.term());
+        HeartbeatTracker.Presence presence = heartbeats.of(member.term());
         boolean fails =
                 checkup.findsAnythingSlow() && !report.throttled() && PeerComparison.fails(checkup, isMoving(member));
         presence.checkup = Optional.of(checkup).filter(_ -> !report.throttled());
@@ -170,7 +170,7 @@ final class SlowWorkers {
         boolean canFailOver = fails
                 && storeIsSound.getAsBoolean()
                 && !report.outputRefused()
-                && !roster.hasStoreBacklog(member.term());
+                && !heartbeats.hasStoreBacklog(member.term());
         Optional<Ailment> ailment = fails && presence.strikes >= STRIKES_TO_ACT && (presence.onProbation || hasRoom())
                 ? ailmentOf(member, checkup, peersOf(member))
                 : Optional.empty();
@@ -195,7 +195,7 @@ final class SlowWorkers {
     }
 
     private Optional<Ailment> ailmentOf(Member member, Checkup checkup, List<Checkup> peers) {
-        return comparison.ailmentOf(checkup, isMoving(member), roster.of(member.term()).linksWellNanos, peers);
+        return comparison.ailmentOf(checkup, isMoving(member), heartbeats.of(member.term()).linksWellNanos, peers);
     }
 
     private boolean hasRoom() {
@@ -212,7 +212,7 @@ final class SlowWorkers {
 
     private boolean wouldGain(Member member, Checkup checkup, Ailment ailment) {
         return checkup.waitMillis() >= lateMillis()
-                && roster.of(member.term()).harm >= budget.price() * (isMoving(member) ? PRICE_IN_A_MOVE : 1)
+                && heartbeats.of(member.term()).harm >= budget.price() * (isMoving(member) ? PRICE_IN_A_MOVE : 1)
                 && hasRelief(
                         member,
                         checkup.waitMillis()
@@ -224,7 +224,7 @@ final class SlowWorkers {
     /** Where all have crowded cores, any worker is denied the processor for as long as it has a backlog. */
     private boolean isLastToCatchUp(Member member, Checkup checkup, Ailment ailment) {
         return ailment.part() == Ailment.Part.PROCESSOR
-                && checkup.stolenPercent() < TIMES_THE_PEERS_WORST * roster.of(member.term()).peersStolenPercent;
+                && checkup.stolenPercent() < TIMES_THE_PEERS_WORST * heartbeats.of(member.term()).peersStolenPercent;
     }
 
     private boolean isItsOwnTrouble(Member member, Ailment ailment) {
@@ -240,7 +240,7 @@ final class SlowWorkers {
     }
 
     private FailoverCost costOf(Member member) {
-        return FailoverCost.of(roster.reportOf(member.term()), context.settings());
+        return FailoverCost.of(heartbeats.reportOf(member.term()), context.settings());
     }
 
     private long lateMillis() {
@@ -251,7 +251,7 @@ final class SlowWorkers {
     private boolean isWell(Range range) {
         return state.overlapping(range)
                 .filter(EpochState::isCurrent)
-                .allMatch(epoch -> roster.hasLanded(epoch)
+                .allMatch(epoch -> heartbeats.hasLanded(epoch)
                         && state.findMember(epoch.owner())
                                 .flatMap(this::checkupOf)
                                 .filter(checkup -> checkup.waitMillis() < lateMillis())
@@ -263,7 +263,8 @@ final class SlowWorkers {
         return state.members().stream()
                 .filter(other -> other.role() == Role.SPARE || (isDire && other.role() == Role.ACTIVE))
                 .filter(other -> !other.term().equals(slow.term()))
-                .anyMatch(other -> roster.canTakeRanges(other) && roster.of(other.term()).strikes < STRIKES_TO_ACT);
+                .anyMatch(other ->
+                        heartbeats.canTakeRanges(other) && heartbeats.of(other.term()).strikes < STRIKES_TO_ACT);
     }
 
     private void leave(Member member, Checkup checkup, Ailment ailment) {
@@ -278,13 +279,13 @@ final class SlowWorkers {
                 && hasRelief(member, false)
                 && isItsOwnTrouble(member, ailment)
                 && storeIsSound.getAsBoolean()
-                && !roster.hasStoreBacklog(member.term())) {
+                && !heartbeats.hasStoreBacklog(member.term())) {
             LOG.warn(
                     "{} is slower than its peers, and hands its ranges to a spare, since {}",
                     member.id(),
                     ailment.words());
             takeOut(member, ailment);
-            roster.of(member.term()).beingReplaced = true;
+            heartbeats.of(member.term()).beingReplaced = true;
         }
     }
 
@@ -292,7 +293,7 @@ final class SlowWorkers {
         if (state.isDismissed(member)) {
             fence.accept(member, "it is slow, and its ranges have moved");
         } else if (member.role() == Role.ACTIVE && !hasRelief(member, false)) {
-            roster.of(member.term()).beingReplaced = false;
+            heartbeats.of(member.term()).beingReplaced = false;
             probation.end(member.id());
         }
     }
@@ -308,21 +309,22 @@ final class SlowWorkers {
     }
 
     private boolean isMoving(Member member) {
-        return state.tenuresOf(member.term()).anyMatch(epoch -> !epoch.isCurrent() || !roster.hasLanded(epoch));
+        return state.epochStatesOf(member.term()).anyMatch(epoch -> !epoch.isCurrent() || !heartbeats.hasLanded(epoch));
     }
 
     /** While state arrives, calls cost more than they will. */
     private Optional<SlowProcessors.Worker> workOf(Member member) {
         List<EpochState> epochs =
-                state.tenuresOf(member.term()).filter(EpochState::isCurrent).toList();
+                state.epochStatesOf(member.term()).filter(EpochState::isCurrent).toList();
         if (epochs.isEmpty()
                 || state.isOfFormerGraph(member.term())
-                || !epochs.stream().allMatch(roster::hasLanded)) {
+                || !epochs.stream().allMatch(heartbeats::hasLanded)) {
             return Optional.empty();
         }
         List<SlowProcessors.Share> shares = new ArrayList<>();
-        for (Demand demand : roster.reportOf(member.term()).map(Report::demands).orElse(List.of())) {
-            state.findTenure(demand.epoch())
+        for (Demand demand :
+                heartbeats.reportOf(member.term()).map(Report::demands).orElse(List.of())) {
+            state.findEpochState(demand.epoch())
                     .map(epoch -> epoch.range().partition())
                     .ifPresent(id -> shares.add(
                             new SlowProcessors.Share(state.layout().ids().stageOf(id), id, demand)));
@@ -331,7 +333,7 @@ final class SlowWorkers {
     }
 
     private List<Range> rangesOf(Member member) {
-        return state.tenuresOf(member.term())
+        return state.epochStatesOf(member.term())
                 .filter(EpochState::isCurrent)
                 .map(EpochState::range)
                 .toList();
@@ -352,6 +354,6 @@ final class SlowWorkers {
     }
 
     private Optional<Checkup> checkupOf(Member member) {
-        return roster.isResponsive(member.term()) ? roster.of(member.term()).checkup : Optional.empty();
+        return heartbeats.isResponsive(member.term()) ? heartbeats.of(member.term()).checkup : Optional.empty();
     }
 }

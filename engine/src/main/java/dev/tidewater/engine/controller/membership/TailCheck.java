@@ -119,7 +119,7 @@ final class TailCheck {
         afterAnElection = elections != 0;
         if (state.tails().isAccepted(admission.term())
                 || state.tails().awaitsAcceptance(admission.term())
-                || state.tenuresOf(admission.term()).allMatch(EpochState::isClosed)) {
+                || state.epochStatesOf(admission.term()).allMatch(EpochState::isClosed)) {
             unanswered.clear();
             commitsAreMissing = false;
         }

@@ -11,14 +11,14 @@ import java.util.Set;
  * timeout passes with no first contact, and each term can put that off only twice.
  */
 final class TakeoverGrace {
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final long timeoutNanos;
     private final Set<Term> unheard = new HashSet<>();
     private final Set<Term> unreached = new HashSet<>();
     private long untilNanos;
 
-    TakeoverGrace(LeaderContext context, HeartbeatTracker roster) {
-        this.roster = roster;
+    TakeoverGrace(LeaderContext context, HeartbeatTracker heartbeats) {
+        this.heartbeats = heartbeats;
         this.timeoutNanos = context.failureTimeoutNanos();
         this.untilNanos = context.nanos();
         context.state().members().forEach(member -> unheard.add(member.term()));
@@ -26,10 +26,10 @@ final class TakeoverGrace {
     }
 
     void tick(long nowNanos) {
-        unheard.removeIf(term -> !roster.isAlive(term));
-        unreached.removeIf(term -> !roster.isAlive(term));
-        boolean heard = unheard.removeIf(term -> roster.reportOf(term).isPresent());
-        boolean reached = unreached.removeIf(term -> roster.of(term).hasCaughtUp);
+        unheard.removeIf(term -> !heartbeats.isAlive(term));
+        unreached.removeIf(term -> !heartbeats.isAlive(term));
+        boolean heard = unheard.removeIf(term -> heartbeats.reportOf(term).isPresent());
+        boolean reached = unreached.removeIf(term -> heartbeats.of(term).hasCaughtUp);
         if (heard || reached) {
             untilNanos = nowNanos + timeoutNanos;
         }

@@ -145,7 +145,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private Optional<Problem> lostCheckpoint() {
         return endOffset
                 .flatMap(_ -> findLostRange())
-                .map(tenure -> "finds no checkpoint of range " + tenure.range() + " in " + journal
+                .map(epochState -> "finds no checkpoint of range " + epochState.range() + " in " + journal
                         + ", which has lost its tail. Delete that topic, and see 'tidewater status' for the ways on")
                 .map(why -> KafkaProblem.JOURNAL_CHECKPOINT_LOST.of(journal, why));
     }
@@ -254,7 +254,7 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     private void closeReleased() {
         for (Checkpoint closing : checkpoints.values()) {
             if (finisher.isReleased(closing.epoch()) && state.isOpen(closing.epoch())) {
-                finisher.logPending(state.tenure(closing.epoch()));
+                finisher.logPending(state.epochState(closing.epoch()));
                 decisions.decide(new ControlEvent.Closed(closing));
             }
         }
@@ -293,8 +293,9 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
 
     /** An epoch that is known to have begun, of which the journal has lost every checkpoint. */
     private Optional<EpochState> findLostRange() {
-        return state.tenuresOf(admission.term())
-                .filter(tenure -> tenure.adopted() && !tenure.isClosed() && !checkpoints.containsKey(tenure.epoch()))
+        return state.epochStatesOf(admission.term())
+                .filter(epochState ->
+                        epochState.adopted() && !epochState.isClosed() && !checkpoints.containsKey(epochState.epoch()))
                 .findFirst();
     }
 

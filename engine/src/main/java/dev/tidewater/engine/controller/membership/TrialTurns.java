@@ -8,7 +8,7 @@ import java.util.Map;
  * the others of its build need no trial.
  */
 final class TrialTurns {
-    static final int MOST_AT_ONCE = 8;
+    static final int MAX_AT_ONCE = 8;
 
     private final long turnNanos;
     private final Map<String, Long> begunNanos = new HashMap<>();
@@ -21,7 +21,7 @@ final class TrialTurns {
     /** Whether the worker has a turn, which it is given if one is free. */
     boolean take(String worker, long nowNanos) {
         begunNanos.values().removeIf(begun -> nowNanos - begun > turnNanos);
-        if (begunNanos.size() < MOST_AT_ONCE) {
+        if (begunNanos.size() < MAX_AT_ONCE) {
             begunNanos.putIfAbsent(worker, nowNanos);
         }
         return begunNanos.containsKey(worker);

@@ -15,7 +15,7 @@ final class Balancing {
     private static final double OVERFULL = 1.5;
 
     /** Even load needs one round. A spike needs more: its taker sheds other ranges to make room for it. */
-    private static final int MOST_ROUNDS = 6;
+    private static final int MAX_ROUNDS = 6;
 
     /** The least gain, in workers' shares, that is worth moving anything for. */
     private static final double WORTHWHILE = 0.02;
@@ -43,7 +43,7 @@ final class Balancing {
     List<Placement> run(List<Placement> start, double budget) {
         List<Placement> best = evenLoad(start, budget);
         double overfull = OVERFULL * workers.size() / freeWorkers(best);
-        for (int round = 0; round < MOST_ROUNDS; round++) {
+        for (int round = 0; round < MAX_ROUNDS; round++) {
             double overfill = Shares.of(best, workers, size).beyond(0, overfull);
             if (overfill == 0) {
                 break;
@@ -71,7 +71,7 @@ final class Balancing {
         List<Placement> best = start;
         List<Placement> next = start;
         double least = Shares.of(start, workers, load).orphaned() > 0 ? Double.POSITIVE_INFINITY : strain(start);
-        for (int round = 0; round < MOST_ROUNDS && least > 0; round++) {
+        for (int round = 0; round < MAX_ROUNDS && least > 0; round++) {
             next = level(
                     new DraftAssignment(load, workers, next), band, range -> -heat(range), round == 0 ? budget : 0);
             double strain = strain(next);

@@ -23,10 +23,10 @@ import java.util.TreeMap;
  */
 public final class Families {
     /** How far swaps may take a worker's load or size from what was planned, as a part of the mean. */
-    private static final double MOST_DRIFT = 0.02;
+    private static final double MAX_DRIFT = 0.02;
 
     /** What they may add to a plan that is to move no more than it must, since no two ranges have quite the same size. */
-    private static final double MOST_EXTRA_MOVED = 0.005;
+    private static final double MAX_EXTRA_MOVED = 0.005;
 
     private record Family(int stage, int number) {}
 
@@ -87,7 +87,7 @@ public final class Families {
         Families search = new Families(holdings, workers);
         List<Placement> current = Planner.placements(holdings);
         search.spareSize =
-                mayMoveMore ? Double.POSITIVE_INFINITY : MOST_EXTRA_MOVED * Transfer.moved(current, plan, search.size);
+                mayMoveMore ? Double.POSITIVE_INFINITY : MAX_EXTRA_MOVED * Transfer.moved(current, plan, search.size);
         for (Transfer piece : Transfer.between(current, plan)) {
             int stage = ids.stageOf(piece.range().partition());
             if (canGain(histories.get(stage))) {
@@ -164,7 +164,7 @@ public final class Families {
     }
 
     private boolean drifts(Profile profile, double ofOne, double ofOther) {
-        return Math.max(Math.abs(ofOne), Math.abs(ofOther)) > MOST_DRIFT * profile.total() / workers;
+        return Math.max(Math.abs(ofOne), Math.abs(ofOther)) > MAX_DRIFT * profile.total() / workers;
     }
 
     private static double weigh(Profile profile, List<Transfer> part) {

@@ -14,13 +14,13 @@ import java.util.TreeMap;
  * hold a fragment or two, and handing every one back costs a connection and a hand-over for next to no weight.
  */
 final class FewerSources {
-    static final int MOST_SOURCES = 7;
+    static final int MAX_SOURCES = 7;
 
     /** What a giver may keep, in shares, even above a narrow band: one that is hardly over gives the smallest gift of all. */
     private static final double BEARABLE = 1.09;
 
     /** With more sources than this, a taker had better stay light, and a gift had better add a reader elsewhere. */
-    private static final int TOO_MANY_SOURCES = MOST_SOURCES + 1;
+    private static final int TOO_MANY_SOURCES = MAX_SOURCES + 1;
 
     private record Gift(Term from, Term to) {}
 
@@ -55,7 +55,7 @@ final class FewerSources {
                     .toList()) {
                 double weight = gift.getValue();
                 boolean isCrowded = sources.getOrDefault(taker, 0) > TOO_MANY_SOURCES;
-                if (sources.getOrDefault(taker, 0) <= MOST_SOURCES
+                if (sources.getOrDefault(taker, 0) <= MAX_SOURCES
                         || (!isCrowded && weights.getOrDefault(taker, 0.0) - weight < band.floor())) {
                     break;
                 }
@@ -101,7 +101,7 @@ final class FewerSources {
     private static Optional<Term> otherTaker(
             double weight, Map<Term, Double> weights, Map<Term, Integer> sources, LoadBounds band) {
         return weights.entrySet().stream()
-                .filter(worker -> sources.getOrDefault(worker.getKey(), 0) < MOST_SOURCES
+                .filter(worker -> sources.getOrDefault(worker.getKey(), 0) < MAX_SOURCES
                         && worker.getValue() + weight <= band.ceiling())
                 .min(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey);

@@ -11,15 +11,15 @@ import java.util.List;
  * so it moves what it takes to keep the last.
  */
 final class PlanSearch {
-    private static final double MOST_MOVED = 1.02;
+    private static final double MAX_MOVED = 1.02;
 
     /** A little less, because what a cut will move is only estimated. */
     private static final double BUDGET = 1.015;
 
     /** Ranges for each partition, which bounds how many times over the input is read. */
-    private static final double MOST_READS = 1.5;
+    private static final double MAX_READS = 1.5;
 
-    private static final double MOST_LOAD_WHEN_LEVEL = 1.03;
+    private static final double MAX_LOAD_WHEN_LEVEL = 1.03;
 
     private static final Comparator<Attempt> BEST_FIRST = Comparator.comparingLong(Attempt::strain)
             .thenComparingDouble(Attempt::movedTooMuch)
@@ -54,7 +54,7 @@ final class PlanSearch {
     /** With no more partitions than workers there is no limit, since each worker has to read one. */
     static boolean isReadTooOften(List<Placement> layout, int workers) {
         int partitions = Ranges.partitions(layout);
-        return partitions > workers && layout.size() > MOST_READS * partitions;
+        return partitions > workers && layout.size() > MAX_READS * partitions;
     }
 
     /** Moves nothing merely to have the input read less often. */
@@ -65,7 +65,7 @@ final class PlanSearch {
     /** Gives up the other two limits for evenness. */
     List<Placement> level() {
         LoadBounds band = LoadBounds.tight(load.total() / workers.size());
-        return new Balancing(load, size, workers, band, MOST_LOAD_WHEN_LEVEL).run(current, 0);
+        return new Balancing(load, size, workers, band, MAX_LOAD_WHEN_LEVEL).run(current, 0);
     }
 
     List<Placement> plan() {
@@ -99,7 +99,7 @@ final class PlanSearch {
         return new Attempt(
                 layout,
                 (long) Math.ceil(10 * balancing.strain(layout)),
-                minimum == 0 ? 0 : Math.max(0, moved - MOST_MOVED * minimum));
+                minimum == 0 ? 0 : Math.max(0, moved - MAX_MOVED * minimum));
     }
 
     private boolean keepsLimits(Attempt attempt) {

@@ -21,7 +21,7 @@ import java.util.TreeSet;
  */
 final class RangeAssigner {
     /** Bounds the search for a taker with few sources, since all may have many. */
-    private static final int MOST_ASKED = 64;
+    private static final int MAX_ASKED = 64;
 
     private final DraftAssignment layout;
     private final Profile profile;
@@ -129,9 +129,9 @@ final class RangeAssigner {
     private WorkerLoad takerOfScrap(Lot lot) {
         int asked = 0;
         for (WorkerLoad seat : layout.lightestFirst()) {
-            if (sourcesOf(seat).size() < FewerSources.MOST_SOURCES && fits(seat, lot)) {
+            if (sourcesOf(seat).size() < FewerSources.MAX_SOURCES && fits(seat, lot)) {
                 return seat;
-            } else if (++asked == MOST_ASKED) {
+            } else if (++asked == MAX_ASKED) {
                 break;
             }
         }

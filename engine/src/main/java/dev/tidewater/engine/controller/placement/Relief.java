@@ -19,7 +19,7 @@ public final class Relief {
      * A giver waits until its budget buys this much of what it would shed with none. It may then overspend in proportion, since half a
      * rescue would leave it behind until that had landed.
      */
-    private static final double LEAST_GAIN = 0.5;
+    private static final double MIN_GAIN = 0.5;
 
     /** Of the level. A key with less load goes with its neighbours. */
     private static final double KEY_WORTH_A_CUT = 0.15;
@@ -101,8 +101,8 @@ public final class Relief {
             return List.of();
         }
         List<Range> gifts = gifts(giver, (double) budget);
-        return loadOf(gifts) >= LEAST_GAIN * loadOf(gifts(giver, size.total()))
-                ? gifts(giver, (double) budget / LEAST_GAIN)
+        return loadOf(gifts) >= MIN_GAIN * loadOf(gifts(giver, size.total()))
+                ? gifts(giver, (double) budget / MIN_GAIN)
                 : List.of();
     }
 
@@ -188,7 +188,7 @@ public final class Relief {
 
     /** In a large fleet, a few takers go somewhat over the level, or else each of hundreds would get a sliver. */
     private LoadBounds bandAround(double level) {
-        List<WorkerLoad> few = takers.subList(0, Math.min(takers.size(), FewerSources.MOST_SOURCES * givers.size()));
+        List<WorkerLoad> few = takers.subList(0, Math.min(takers.size(), FewerSources.MAX_SOURCES * givers.size()));
         double ceiling = Math.clamp(
                 WorkerLoad.levelOf(few, excessOver(level)),
                 LoadBounds.tight(level).ceiling(),

@@ -16,7 +16,7 @@ import java.util.function.Function;
  */
 final class WarmOwners {
     /** Of a share. Less is not worth a range of its own. */
-    private static final double LEAST_CUT = 0.1;
+    private static final double MIN_CUT = 0.1;
 
     private record AtHome(HeldPiece piece, Term home) {}
 
@@ -112,7 +112,7 @@ final class WarmOwners {
                     && ofHome - load.weight(range) >= band.floor()) {
                 return Optional.of(range);
             }
-            int cut = wanted < LEAST_CUT * band.aim() ? range.slice().from() : load.cutAtMost(range, wanted);
+            int cut = wanted < MIN_CUT * band.aim() ? range.slice().from() : load.cutAtMost(range, wanted);
             return cut == range.slice().from() ? Optional.empty() : Optional.of(Ranges.before(range, cut));
         }
 

@@ -37,7 +37,7 @@ final class Autoscaler {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Plans plans;
     private final Loads loads;
     private final Candidates candidates;
@@ -46,11 +46,11 @@ final class Autoscaler {
     private final Optional<LoadPolicy> load;
     private final HotSpots hotSpots;
 
-    Autoscaler(LeaderContext context, HeartbeatTracker roster, Plans plans, Loads loads, Scaling scaling) {
+    Autoscaler(LeaderContext context, HeartbeatTracker heartbeats, Plans plans, Loads loads, Scaling scaling) {
         this.loads = loads;
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.plans = plans;
         this.candidates = plans.candidates();
         this.scaling = scaling;
@@ -69,7 +69,8 @@ final class Autoscaler {
         // A machine that is switched off before its state has landed costs the job a failover.
         long busy = state.members().stream()
                 .filter(member -> member.role() != Role.SPARE && !state.isDismissed(member))
-                .filter(member -> roster.isAlive(member.term()) && roster.stanceOf(member.term()) != Readiness.STOPPING)
+                .filter(member ->
+                        heartbeats.isAlive(member.term()) && heartbeats.stanceOf(member.term()) != Readiness.STOPPING)
                 .count();
         int soon = scaling.schedule().map(schedule -> schedule.soonNeeded(now)).orElse(0);
         return new JobStatus.Capacity(
@@ -141,9 +142,9 @@ final class Autoscaler {
 
     private void observe() {
         List<RangeStatus> ranges = candidates.active().stream()
-                .flatMap(state::tenuresOf)
+                .flatMap(state::epochStatesOf)
                 .filter(EpochState::isCurrent)
-                .flatMap(tenure -> roster.statusOf(tenure).stream())
+                .flatMap(epochState -> heartbeats.statusOf(epochState).stream())
                 .toList();
         arrivals.follow(
                 state.layout().inputs().stream().map(JobTopology.Input::state).toList());
@@ -216,7 +217,8 @@ final class Autoscaler {
 
     private boolean cannotCommit(Term term) {
         long limitMillis = context.settings().failureTimeout().toMillis() / 2;
-        return roster.reportOf(term)
+        return heartbeats
+                .reportOf(term)
                 .filter(report -> report.stalledMillis() > limitMillis
                         && report.stuckOutputs().isEmpty())
                 .isPresent();
@@ -224,7 +226,8 @@ final class Autoscaler {
 
     private boolean waitsForKafka(Term term) {
         return cannotCommit(term)
-                || roster.reportOf(term)
+                || heartbeats
+                        .reportOf(term)
                         .filter(report -> !report.stuckOutputs().isEmpty())
                         .isPresent();
     }

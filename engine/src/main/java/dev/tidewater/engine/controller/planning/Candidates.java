@@ -31,13 +31,13 @@ final class Candidates {
             Comparator.comparingInt((Member member) -> member.id().length()).thenComparing(Member::id);
 
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final FrozenCopies copies;
 
-    Candidates(ControlState state, HeartbeatTracker roster) {
+    Candidates(ControlState state, HeartbeatTracker heartbeats) {
         this.state = state;
-        this.roster = roster;
-        this.copies = new FrozenCopies(state, roster);
+        this.heartbeats = heartbeats;
+        this.copies = new FrozenCopies(state, heartbeats);
     }
 
     /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
@@ -56,8 +56,9 @@ final class Candidates {
     /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. It cannot for a backlog that only a move would end. */
     boolean hasStoreBacklog() {
         return active().stream()
-                .anyMatch(term -> roster.hasStoreBacklog(term)
-                        && roster.reportOf(term)
+                .anyMatch(term -> heartbeats.hasStoreBacklog(term)
+                        && heartbeats
+                                .reportOf(term)
                                 .filter(Report::isStoreBacklogEndless)
                                 .isEmpty());
     }
@@ -92,14 +93,14 @@ final class Candidates {
 
     private List<List<Term>> cleanFirst(List<Term> workers) {
         return List.of(
-                workers.stream().filter(worker -> !roster.hasRecord(worker)).toList(),
-                workers.stream().filter(roster::hasRecord).toList());
+                workers.stream().filter(worker -> !heartbeats.hasRecord(worker)).toList(),
+                workers.stream().filter(heartbeats::hasRecord).toList());
     }
 
     /** See {@link Locations#choose}. */
     List<Term> choose(List<List<Term>> tiers, int wanted) {
         List<WorkerInfo> failed = withRole(Role.ACTIVE)
-                .filter(member -> !roster.isAlive(member.term()))
+                .filter(member -> !heartbeats.isAlive(member.term()))
                 .map(member -> member.admission().info())
                 .toList();
         return Locations.choose(
@@ -108,20 +109,21 @@ final class Candidates {
 
     /** Those of a role other than active that could be given ranges. One that is not fit is among them only if nobody is. */
     List<Term> idle(Role role, Readiness stance) {
-        boolean canChoose = roster.isAnyFit();
+        boolean canChoose = heartbeats.isAnyFit();
         return withRole(role)
                 .filter(member -> !state.isDismissed(member) && !state.isOutdated(member) && !needsASecond(member))
                 .map(Member::term)
-                .filter(term -> roster.isResponsive(term) && roster.stanceOf(term) == stance)
-                .filter(term -> !roster.hasWrongStore(term) && (!canChoose || roster.isFit(term)))
-                .sorted(Comparator.comparing(roster::hasRecord))
+                .filter(term -> heartbeats.isResponsive(term) && heartbeats.stanceOf(term) == stance)
+                .filter(term -> !heartbeats.hasWrongStore(term) && (!canChoose || heartbeats.isFit(term)))
+                .sorted(Comparator.comparing(heartbeats::hasRecord))
                 .toList();
     }
 
     /** Says so if a spare is kept idle because it {@linkplain #needsASecond needs a second}. */
     Optional<Problem> heldBack() {
         return withRole(Role.SPARE)
-                .filter(member -> roster.isAlive(member.term()) && !state.isOutdated(member) && needsASecond(member))
+                .filter(member ->
+                        heartbeats.isAlive(member.term()) && !state.isOutdated(member) && needsASecond(member))
                 .findFirst()
                 .map(member -> UpgradeProblem.NEW_CODE_NEEDED.of(
                         member.id(),
@@ -143,18 +145,21 @@ final class Candidates {
         List<JobSchema> writers = state.provenance().with(newcomer.code()).writers();
         List<Term> staying = staying();
         return staying.size() >= wanted()
-                && staying.stream().anyMatch(term -> !isOutdated(term) && roster.isFit(term))
+                && staying.stream().anyMatch(term -> !isOutdated(term) && heartbeats.isFit(term))
                 && state.members().stream()
-                        .filter(other -> !other.term().equals(newcomer.term()) && roster.isAlive(other.term()))
+                        .filter(other -> !other.term().equals(newcomer.term()) && heartbeats.isAlive(other.term()))
                         .filter(other ->
-                                !state.isDismissed(other) && roster.stanceOf(other.term()) != Readiness.STOPPING)
+                                !state.isDismissed(other) && heartbeats.stanceOf(other.term()) != Readiness.STOPPING)
                         .map(other -> other.code().schema())
                         .distinct()
                         .allMatch(other -> Compatibility.ofState(other, writers).isPresent());
     }
 
     List<Term> active() {
-        return withRole(Role.ACTIVE).map(Member::term).filter(roster::isAlive).toList();
+        return withRole(Role.ACTIVE)
+                .map(Member::term)
+                .filter(heartbeats::isAlive)
+                .toList();
     }
 
     /**
@@ -163,10 +168,10 @@ final class Candidates {
      */
     List<Term> staying() {
         List<Term> willing = active().stream()
-                .filter(term -> roster.stanceOf(term) != Readiness.STOPPING)
+                .filter(term -> heartbeats.stanceOf(term) != Readiness.STOPPING)
                 .toList();
         List<Term> able = willing.stream()
-                .filter(term -> !hasLostTheStore(term) && !roster.isBeingReplaced(term))
+                .filter(term -> !hasLostTheStore(term) && !heartbeats.isBeingReplaced(term))
                 .toList();
         return able.isEmpty() ? willing : able;
     }
@@ -177,8 +182,9 @@ final class Candidates {
      */
     private boolean hasLostTheStore(Term term) {
         long latest = state.storeMarker().map(StoreMarker::number).orElse(0L);
-        return roster.hasWrongStore(term)
-                && roster.reportOf(term)
+        return heartbeats.hasWrongStore(term)
+                && heartbeats
+                        .reportOf(term)
                         .flatMap(report -> report.store().found())
                         .filter(found -> found.number() + 2 <= latest)
                         .isPresent();
@@ -202,7 +208,7 @@ final class Candidates {
     Set<Term> stopping() {
         return state.members().stream()
                 .map(Member::term)
-                .filter(term -> roster.stanceOf(term) == Readiness.STOPPING && roster.isAlive(term))
+                .filter(term -> heartbeats.stanceOf(term) == Readiness.STOPPING && heartbeats.isAlive(term))
                 .collect(Collectors.toSet());
     }
 
@@ -210,7 +216,8 @@ final class Candidates {
     boolean hasHeardFromAll() {
         return state.members().stream()
                 .map(Member::term)
-                .allMatch(term -> !roster.isAlive(term) || roster.reportOf(term).isPresent());
+                .allMatch(term ->
+                        !heartbeats.isAlive(term) || heartbeats.reportOf(term).isPresent());
     }
 
     boolean isOutdated(Term term) {
@@ -219,14 +226,15 @@ final class Candidates {
 
     /** Of the current ranges, alive or not. */
     Set<Term> owners() {
-        return state.tenures().stream()
+        return state.epochStates().stream()
                 .filter(EpochState::isCurrent)
                 .map(EpochState::owner)
                 .collect(Collectors.toSet());
     }
 
     boolean hasOrphans() {
-        return state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !roster.canKeepRanges(tenure.owner()));
+        return state.epochStates().stream()
+                .anyMatch(epochState -> epochState.isCurrent() && !heartbeats.canKeepRanges(epochState.owner()));
     }
 
     int wanted() {

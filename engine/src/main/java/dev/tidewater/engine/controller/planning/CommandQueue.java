@@ -47,7 +47,7 @@ final class CommandQueue {
         held = new Held(order, new ArrayList<>(List.of(then)));
         if (order.command() instanceof Command.Rescale(int workers)) {
             followedAnother = context.nanos() < recentUntilNanos
-                    && !context.state().tenures().stream().allMatch(EpochState::isCurrent);
+                    && !context.state().epochStates().stream().allMatch(EpochState::isCurrent);
             recentUntilNanos = context.nanos() + WAVERING_NANOS;
             introductions.make(plans.foreseeRescale(workers), () -> {
                 if (held != null && held.order().equals(order)) {

@@ -26,12 +26,12 @@ final class ConnectionWarmup {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
 
-    ConnectionWarmup(LeaderContext context, HeartbeatTracker roster) {
+    ConnectionWarmup(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
     }
 
     /** Runs the action once every new owner has answered, or has had its time. */
@@ -68,7 +68,7 @@ final class ConnectionWarmup {
     private List<Address> sources(Term newOwner, List<Range> ranges) {
         return ranges.stream()
                 .flatMap(range -> state.ownersOf(range).stream())
-                .filter(owner -> !owner.equals(newOwner) && roster.isAlive(owner))
+                .filter(owner -> !owner.equals(newOwner) && heartbeats.isAlive(owner))
                 .map(owner -> state.member(owner).address())
                 .distinct()
                 .toList();

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** Dry runs. A rescale is shown as it will be once all its workers have joined. */
 final class DryRun {
     /** Planning takes the leader's only thread, and a dry run may name any number. */
-    private static final int MOST_IMAGINED = 2000;
+    private static final int MAX_IMAGINED = 2000;
 
     private final ControlState state;
     private final Holdings holdings;
@@ -42,9 +42,9 @@ final class DryRun {
 
     private Verdict withEveryWorker(Proposal.Change change) {
         int missing = change.wanted() - change.workers().size();
-        if (missing > MOST_IMAGINED) {
+        if (missing > MAX_IMAGINED) {
             return new Verdict.Refused(
-                    missing + " of those workers have not joined; a dry run can imagine " + MOST_IMAGINED);
+                    missing + " of those workers have not joined; a dry run can imagine " + MAX_IMAGINED);
         }
         List<Term> workers = new ArrayList<>(change.workers());
         for (int i = 0; i < missing; i++) {

@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 /** Who has the bytes of a range that is moving, or has just moved. */
 final class FrozenCopies {
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
 
-    FrozenCopies(ControlState state, HeartbeatTracker roster) {
+    FrozenCopies(ControlState state, HeartbeatTracker heartbeats) {
         this.state = state;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
     }
 
     /**
@@ -31,10 +31,10 @@ final class FrozenCopies {
     List<Holding.Copy> of(EpochState current) {
         Slice slice = current.range().slice();
         Stream<EpochState> copies = state.overlapping(current.range()).filter(earlier -> !earlier.isCurrent());
-        if (roster.hasLanded(current)) {
+        if (heartbeats.hasLanded(current)) {
             copies = Stream.concat(Stream.of(current), copies).sorted(Comparator.comparing(this::isOnActiveWorker));
         }
-        return copies.filter(earlier -> roster.isAlive(earlier.owner()))
+        return copies.filter(earlier -> heartbeats.isAlive(earlier.owner()))
                 .map(earlier -> new Holding.Copy(earlier.range().slice().intersect(slice), earlier.owner()))
                 .toList();
     }
@@ -45,9 +45,9 @@ final class FrozenCopies {
         for (Term worker : workers) {
             hashes.put(
                     worker,
-                    state.tenuresOf(worker)
+                    state.epochStatesOf(worker)
                             .filter(this::isWhole)
-                            .mapToLong(tenure -> tenure.range().slice().width())
+                            .mapToLong(epochState -> epochState.range().slice().width())
                             .sum());
         }
         double mean =
@@ -58,18 +58,18 @@ final class FrozenCopies {
                 workers.stream().filter(isEmpty).toList());
     }
 
-    private boolean isOnActiveWorker(EpochState tenure) {
-        return state.findMember(tenure.owner())
+    private boolean isOnActiveWorker(EpochState epochState) {
+        return state.findMember(epochState.owner())
                 .filter(member -> member.role() == JobStatus.Role.ACTIVE)
                 .isPresent();
     }
 
-    private boolean isWhole(EpochState tenure) {
-        return (!tenure.isCurrent() || roster.hasLanded(tenure))
-                && state.overlapping(tenure.range())
+    private boolean isWhole(EpochState epochState) {
+        return (!epochState.isCurrent() || heartbeats.hasLanded(epochState))
+                && state.overlapping(epochState.range())
                         .findFirst()
                         .orElseThrow()
                         .epoch()
-                        .equals(tenure.epoch());
+                        .equals(epochState.epoch());
     }
 }

@@ -25,16 +25,16 @@ import java.util.stream.Stream;
 /** The current ranges with their load and size: as reported, or else as last known or as inherited. */
 final class Holdings {
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Loads loads;
     private final FrozenCopies copies;
     private final Map<Epoch, Long> knownBytes = new HashMap<>();
 
-    Holdings(ControlState state, HeartbeatTracker roster, Loads loads) {
+    Holdings(ControlState state, HeartbeatTracker heartbeats, Loads loads) {
         this.state = state;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.loads = loads;
-        this.copies = new FrozenCopies(state, roster);
+        this.copies = new FrozenCopies(state, heartbeats);
     }
 
     /** With the load that they have had for minutes, so that a passing burst skews no plan. */
@@ -60,27 +60,29 @@ final class Holdings {
     /** Whether it is so already, and needs no new epoch. */
     boolean has(Placement placement) {
         return state.overlapping(placement.range())
-                .anyMatch(tenure -> tenure.isCurrent()
-                        && tenure.range().equals(placement.range())
-                        && tenure.owner().equals(placement.owner()));
+                .anyMatch(epochState -> epochState.isCurrent()
+                        && epochState.range().equals(placement.range())
+                        && epochState.owner().equals(placement.owner()));
     }
 
     /** About how much of a current epoch's state lies in a slice. */
-    long bytesOf(EpochState tenure, Slice slice) {
-        Slice whole = tenure.range().slice();
-        return (long) ((double) bytesOf(tenure) * whole.intersect(slice).width() / whole.width());
+    long bytesOf(EpochState epochState, Slice slice) {
+        Slice whole = epochState.range().slice();
+        return (long) ((double) bytesOf(epochState) * whole.intersect(slice).width() / whole.width());
     }
 
     /** Whether it has no ranges, and files from an earlier term. */
     boolean hasLeftovers(Term worker) {
-        return roster.reportOf(worker)
+        return heartbeats
+                .reportOf(worker)
                 .filter(report -> !report.leftoverFiles().isEmpty())
                 .isPresent();
     }
 
     /** Zero if it has not said. */
     long diskCapacityOf(Term worker) {
-        return roster.reportOf(worker)
+        return heartbeats
+                .reportOf(worker)
                 .map(report -> report.counters().diskCapacityBytes())
                 .orElse(0L);
     }
@@ -89,9 +91,12 @@ final class Holdings {
     double shareMovedBy(List<ControlEvent.Move> moves) {
         long hashes = moves.stream()
                 .flatMap(move -> state.overlapping(move.range())
-                        .filter(tenure -> tenure.isCurrent() && !tenure.owner().equals(move.owner()))
-                        .map(tenure ->
-                                tenure.range().slice().intersect(move.range().slice())))
+                        .filter(epochState ->
+                                epochState.isCurrent() && !epochState.owner().equals(move.owner()))
+                        .map(epochState -> epochState
+                                .range()
+                                .slice()
+                                .intersect(move.range().slice())))
                 .mapToLong(Slice::width)
                 .sum();
         return (double) hashes / Keys.HASH_LIMIT / state.layout().inputPartitions();
@@ -101,11 +106,11 @@ final class Holdings {
     long expect(ControlEvent.Move move) {
         long bytes = 0;
         long movedBytes = 0;
-        for (EpochState tenure : state.currentIn(move.range()).toList()) {
-            long share = bytesOf(tenure, move.range().slice());
+        for (EpochState epochState : state.currentIn(move.range()).toList()) {
+            long share = bytesOf(epochState, move.range().slice());
             bytes += share;
-            boolean isThere = tenure.owner().equals(move.owner())
-                    || copies.of(tenure).stream()
+            boolean isThere = epochState.owner().equals(move.owner())
+                    || copies.of(epochState).stream()
                             .filter(copy -> copy.slice().overlaps(move.range().slice()))
                             .limit(1)
                             .anyMatch(copy -> copy.holder().equals(move.owner()));
@@ -117,22 +122,23 @@ final class Holdings {
 
     private List<Holding> current(Function<Range, Optional<RangeLoad>> loadOf) {
         knownBytes.keySet().removeIf(epoch -> !state.isCurrent(epoch));
-        Leftovers leftovers = new Leftovers(state, roster);
-        return state.tenures().stream()
+        Leftovers leftovers = new Leftovers(state, heartbeats);
+        return state.epochStates().stream()
                 .filter(EpochState::isCurrent)
-                .map(tenure -> holdingOf(tenure, loadOf.apply(tenure.range()), leftovers))
+                .map(epochState -> holdingOf(epochState, loadOf.apply(epochState.range()), leftovers))
                 .sorted(Comparator.comparing(Holding::range))
                 .toList();
     }
 
-    private Holding holdingOf(EpochState tenure, Optional<RangeLoad> load, Leftovers leftovers) {
+    private Holding holdingOf(EpochState epochState, Optional<RangeLoad> load, Leftovers leftovers) {
         return new Holding(
-                tenure.range(),
-                Optional.of(tenure.owner()).filter(roster::canKeepRanges),
+                epochState.range(),
+                Optional.of(epochState.owner()).filter(heartbeats::canKeepRanges),
                 load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
-                load.map(known -> hotKeysOf(tenure.range().partition(), known)).orElse(List.of()),
-                bytesOf(tenure),
-                Stream.concat(leftovers.copiesOf(tenure).stream(), copies.of(tenure).stream())
+                load.map(known -> hotKeysOf(epochState.range().partition(), known))
+                        .orElse(List.of()),
+                bytesOf(epochState),
+                Stream.concat(leftovers.copiesOf(epochState).stream(), copies.of(epochState).stream())
                         .toList());
     }
 
@@ -145,11 +151,12 @@ final class Holdings {
                 .toList();
     }
 
-    private long bytesOf(EpochState tenure) {
-        roster.lastKnownStatusOf(tenure)
+    private long bytesOf(EpochState epochState) {
+        heartbeats
+                .lastKnownStatusOf(epochState)
                 .filter(status -> !status.load().isEmpty())
-                .ifPresent(status -> knownBytes.put(tenure.epoch(), status.bytes()));
-        Long known = knownBytes.get(tenure.epoch());
-        return known != null ? known : tenure.closingBytes();
+                .ifPresent(status -> knownBytes.put(epochState.epoch(), status.bytes()));
+        Long known = knownBytes.get(epochState.epoch());
+        return known != null ? known : epochState.closingBytes();
     }
 }

@@ -26,15 +26,15 @@ import java.util.stream.Stream;
  */
 final class Leftovers {
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Map<Integer, List<Term>> holders = new HashMap<>();
 
-    Leftovers(ControlState state, HeartbeatTracker roster) {
+    Leftovers(ControlState state, HeartbeatTracker heartbeats) {
         this.state = state;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         state.members().stream()
                 .map(Member::term)
-                .filter(roster::isAlive)
+                .filter(heartbeats::isAlive)
                 .forEach(worker -> filesOf(worker)
                         .forEach(file -> holders.computeIfAbsent(file, _ -> new ArrayList<>(1))
                                 .add(worker)));
@@ -45,11 +45,11 @@ final class Leftovers {
      * a part of the same file. So before them come the workers that held a stretch in their last term, and still have most of its files. Of workers
      * whose last ranges are not known, the one with fewer other files is likelier to have this part. That is too weak a guess to take a range from a worker on which it has landed.
      */
-    List<Holding.Copy> copiesOf(EpochState tenure) {
+    List<Holding.Copy> copiesOf(EpochState epochState) {
         if (holders.isEmpty()) {
             return List.of();
         }
-        List<SstView> layers = layersOf(tenure, tenure.range().slice()).toList();
+        List<SstView> layers = layersOf(epochState, epochState.range().slice()).toList();
         Map<Term, List<SstView>> held = new TreeMap<>();
         for (SstView layer : layers) {
             holders.getOrDefault(Report.hashOfFile(layer.run().name()), List.of())
@@ -57,14 +57,16 @@ final class Leftovers {
                             held.computeIfAbsent(holder, _ -> new ArrayList<>()).add(layer));
         }
         Stream<Holding.Copy> byFilesAlone = held.entrySet().stream()
-                .filter(_ -> !roster.canKeepRanges(tenure.owner()) || !roster.hasLanded(tenure))
+                .filter(_ -> !heartbeats.canKeepRanges(epochState.owner()) || !heartbeats.hasLanded(epochState))
                 .filter(own -> lastRangesOf(own.getKey()).isEmpty())
                 .filter(own -> 2 * bytesOf(own.getValue().stream()) > bytesOf(within(hullOf(own.getValue()), layers)))
                 .sorted(Comparator.comparingInt(own -> filesOf(own.getKey()).size()))
                 .sorted(Comparator.comparingLong(own -> -bytesOf(own.getValue().stream())))
                 .map(own -> new Holding.Copy(
-                        leavingNoSliver(hullOf(own.getValue()), tenure.range().slice()), own.getKey()));
-        Stream<Holding.Copy> ofLastOwners = ofLastOwners(tenure, held.keySet())
+                        leavingNoSliver(
+                                hullOf(own.getValue()), epochState.range().slice()),
+                        own.getKey()));
+        Stream<Holding.Copy> ofLastOwners = ofLastOwners(epochState, held.keySet())
                 .filter(copy -> 2 * bytesOf(within(copy.slice(), held.getOrDefault(copy.holder(), List.of())))
                         > bytesOf(within(copy.slice(), layers)));
         return Stream.concat(ofLastOwners, byFilesAlone).distinct().toList();
@@ -74,14 +76,14 @@ final class Leftovers {
      * The one that held a stretch first comes first, since the others may only just have been given it. But a restart does not undo a
      * move, so a worker that had handed the stretch over comes last, and only if the range has no owner.
      */
-    private Stream<Holding.Copy> ofLastOwners(EpochState tenure, Set<Term> workers) {
-        Range range = tenure.range();
+    private Stream<Holding.Copy> ofLastOwners(EpochState epochState, Set<Term> workers) {
+        Range range = epochState.range();
         Map<Held, Holding.Copy> inOrder =
                 new TreeMap<>(Comparator.comparing(Held::wasHandedOver).thenComparing(Held::epoch));
         for (Term worker : workers) {
             lastRangesOf(worker).stream()
                     .filter(held -> held.range().overlaps(range))
-                    .filter(held -> !held.wasHandedOver() || !roster.canKeepRanges(tenure.owner()))
+                    .filter(held -> !held.wasHandedOver() || !heartbeats.canKeepRanges(epochState.owner()))
                     .forEach(held -> inOrder.put(
                             held, new Holding.Copy(held.range().slice().intersect(range.slice()), worker)));
         }
@@ -93,20 +95,21 @@ final class Leftovers {
     }
 
     private List<Integer> filesOf(Term worker) {
-        return roster.reportOf(worker).map(Report::leftoverFiles).orElse(List.of());
+        return heartbeats.reportOf(worker).map(Report::leftoverFiles).orElse(List.of());
     }
 
     /** Those of its latest checkpoint that the leader knows of, or else those that it began with. */
-    private Stream<SstView> layersOf(EpochState tenure, Slice slice) {
-        return tenure.closing()
-                .or(() -> roster.reportOf(tenure.owner()).stream()
+    private Stream<SstView> layersOf(EpochState epochState, Slice slice) {
+        return epochState
+                .closing()
+                .or(() -> heartbeats.reportOf(epochState.owner()).stream()
                         .flatMap(report -> report.restatement().checkpoints().stream())
-                        .filter(checkpoint -> checkpoint.epoch().equals(tenure.epoch()))
+                        .filter(checkpoint -> checkpoint.epoch().equals(epochState.epoch()))
                         .findFirst())
-                .or(() -> state.fallbackOf(tenure.epoch()))
+                .or(() -> state.fallbackOf(epochState.epoch()))
                 .map(checkpoint -> within(slice, checkpoint.layers()))
-                .orElseGet(() -> tenure.predecessors().stream()
-                        .flatMap(epoch -> state.findTenure(epoch).stream())
+                .orElseGet(() -> epochState.predecessors().stream()
+                        .flatMap(epoch -> state.findEpochState(epoch).stream())
                         .filter(earlier -> earlier.range().slice().overlaps(slice))
                         .flatMap(earlier ->
                                 layersOf(earlier, earlier.range().slice().intersect(slice))));

@@ -34,23 +34,24 @@ final class Loads {
     private static final double DEAREST_UNIT_NANOS = 100_000;
 
     private final LeaderContext context;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final LoadHistory history;
     private final LoadHistory arrivals;
     private final Overloads overloads = new Overloads();
     private long usualNanos;
 
-    Loads(LeaderContext context, HeartbeatTracker roster) {
+    Loads(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.history = new LoadHistory(context.nanos());
         this.arrivals = new LoadHistory(context.nanos());
     }
 
     void start() {
         context.ports().loop().schedule(INTERVAL, this::start);
-        List<EpochState> current =
-                context.state().tenures().stream().filter(EpochState::isCurrent).toList();
+        List<EpochState> current = context.state().epochStates().stream()
+                .filter(EpochState::isCurrent)
+                .toList();
         // A range that is moving, blocked or held back would be no better off on another worker.
         overloads.observe(context.nanos(), demandsByOwner(current.stream().filter(this::lacksOnlyTime)));
         overloads.observeMoves(context.nanos(), moving().map(EpochState::owner).toList());
@@ -62,19 +63,20 @@ final class Loads {
                 doubts.put(owner, CallCosts.doubtOf(own, overloads.workers().contains(owner))));
         Map<Range, Optional<RangeLoad>> measured = new LinkedHashMap<>();
         Map<Range, Optional<RangeLoad>> arriving = new LinkedHashMap<>();
-        for (EpochState tenure : current) {
+        for (EpochState epochState : current) {
             // While its state arrives, its calls cost more than they will.
-            double doubt =
-                    roster.hasLanded(tenure) ? doubts.getOrDefault(tenure.owner(), 0.0) : Double.POSITIVE_INFINITY;
-            Range range = tenure.range();
-            Optional<Demand> demand = demandOf(tenure);
+            double doubt = heartbeats.hasLanded(epochState)
+                    ? doubts.getOrDefault(epochState.owner(), 0.0)
+                    : Double.POSITIVE_INFINITY;
+            Range range = epochState.range();
+            Optional<Demand> demand = demandOf(epochState);
             measured.put(
                     range,
-                    demand.map(it -> costs.loadOf(range.slice(), it, doubt)).or(() -> byCallsMade(tenure)));
+                    demand.map(it -> costs.loadOf(range.slice(), it, doubt)).or(() -> byCallsMade(epochState)));
             arriving.put(
                     range,
                     demand.map(it -> costs.arrivingLoadOf(range.slice(), it, doubt))
-                            .or(() -> byCallsMade(tenure)));
+                            .or(() -> byCallsMade(epochState)));
         }
         arrivals.record(context.nanos(), arriving, false);
         history.record(context.nanos(), measured, isSettled() || !isOverloaded());
@@ -105,7 +107,8 @@ final class Loads {
     }
 
     private Stream<EpochState> moving() {
-        return context.state().tenures().stream().filter(tenure -> !tenure.isCurrent() || !roster.hasLanded(tenure));
+        return context.state().epochStates().stream()
+                .filter(epochState -> !epochState.isCurrent() || !heartbeats.hasLanded(epochState));
     }
 
     boolean isOverloaded() {
@@ -149,44 +152,46 @@ final class Loads {
 
     private Stream<RangeLoad> rangesOf(Term worker) {
         return context.state()
-                .tenuresOf(worker)
+                .epochStatesOf(worker)
                 .filter(EpochState::isCurrent)
-                .flatMap(tenure -> arriving(tenure.range()).stream());
+                .flatMap(epochState -> arriving(epochState.range()).stream());
     }
 
-    private boolean lacksOnlyTime(EpochState tenure) {
-        Range range = tenure.range();
-        return roster.hasLanded(tenure)
+    private boolean lacksOnlyTime(EpochState epochState) {
+        Range range = epochState.range();
+        return heartbeats.hasLanded(epochState)
                 && !range.slice()
                         .equals(narrowestAround(range.partition(), range.slice().from()))
-                && roster.statusOf(tenure)
+                && heartbeats
+                        .statusOf(epochState)
                         .filter(status ->
                                 status.problem().isEmpty() && !status.waitsFor().equals(Optional.of(Wait.TABLE)))
                         .isPresent();
     }
 
-    private Map<Term, List<Demand>> demandsByOwner(Stream<EpochState> tenures) {
+    private Map<Term, List<Demand>> demandsByOwner(Stream<EpochState> epochStates) {
         Map<Term, List<Demand>> demands = new TreeMap<>();
-        tenures.forEach(tenure -> demandOf(tenure)
-                .ifPresent(demand -> demands.computeIfAbsent(tenure.owner(), _ -> new ArrayList<>())
+        epochStates.forEach(epochState -> demandOf(epochState)
+                .ifPresent(demand -> demands.computeIfAbsent(epochState.owner(), _ -> new ArrayList<>())
                         .add(demand)));
         return demands;
     }
 
-    private Optional<Demand> demandOf(EpochState tenure) {
-        return roster.reportOf(tenure.owner()).map(Report::demands).orElse(List.of()).stream()
-                .filter(demand -> demand.epoch().equals(tenure.epoch()))
+    private Optional<Demand> demandOf(EpochState epochState) {
+        return heartbeats.reportOf(epochState.owner()).map(Report::demands).orElse(List.of()).stream()
+                .filter(demand -> demand.epoch().equals(epochState.epoch()))
                 .findFirst();
     }
 
     /** All there is to go by until workers report demand. */
-    private Optional<RangeLoad> byCallsMade(EpochState tenure) {
-        return roster.statusOf(tenure)
+    private Optional<RangeLoad> byCallsMade(EpochState epochState) {
+        return heartbeats
+                .statusOf(epochState)
                 .map(RangeStatus::load)
                 .filter(rates -> rates.size() == LoadBuckets.COUNT
                         && !context.state().layout().has(Feature.DEMAND))
                 .map(rates -> new RangeLoad(
-                        tenure.range().slice(),
+                        epochState.range().slice(),
                         rates.stream().mapToDouble(Long::doubleValue).toArray(),
                         new TreeMap<>()));
     }

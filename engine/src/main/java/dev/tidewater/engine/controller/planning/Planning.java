@@ -27,7 +27,7 @@ public final class Planning {
     private final JoinsAndLeaves joinsAndLeaves;
     private final Autoscaler autopilot;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
 
     /** This leader's own plans cut none, so it looks only until it finds none. */
     private boolean mayCutKeyGroups = true;
@@ -35,19 +35,19 @@ public final class Planning {
     /** @param fence ends a worker's term, for a reason */
     public Planning(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Admissions admissions,
             Scaling scaling,
             BiConsumer<Member, String> fence) {
-        ConnectionWarmup introductions = new ConnectionWarmup(context, roster);
-        this.loads = new Loads(context, roster);
-        this.plans = new Plans(context, roster, loads, introductions, scaling.useAllWorkers());
+        ConnectionWarmup introductions = new ConnectionWarmup(context, heartbeats);
+        this.loads = new Loads(context, heartbeats);
+        this.plans = new Plans(context, heartbeats, loads, introductions, scaling.useAllWorkers());
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.orders = new CommandQueue(context, plans, introductions);
-        Restarts restarts = new Restarts(context, roster, admissions, plans.candidates(), plans.holdings());
+        Restarts restarts = new Restarts(context, heartbeats, admissions, plans.candidates(), plans.holdings());
         this.joinsAndLeaves = new JoinsAndLeaves(context, plans, admissions, restarts, scaling.useAllWorkers(), fence);
-        this.autopilot = new Autoscaler(context, roster, plans, loads, scaling);
+        this.autopilot = new Autoscaler(context, heartbeats, plans, loads, scaling);
     }
 
     /** Sets the scaling policies going. */
@@ -70,13 +70,13 @@ public final class Planning {
     }
 
     /** Gives each of these current epochs a successor with the same keys and the same owner. */
-    public void renew(List<EpochState> tenures, String reason) {
-        plans.renew(tenures, reason);
+    public void renew(List<EpochState> epochStates, String reason) {
+        plans.renew(epochStates, reason);
     }
 
     /** Whether a worker should keep its frozen copies a little longer, and stay if it is released, since the next order may well give them back. */
     public boolean mayCallBack(Term worker) {
-        return orders.isWavering() && roster.stanceOf(worker) != Readiness.STOPPING;
+        return orders.isWavering() && heartbeats.stanceOf(worker) != Readiness.STOPPING;
     }
 
     public Verdict preview(Command command) {

@@ -46,19 +46,25 @@ final class Plans {
 
     Plans(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Loads loads,
             ConnectionWarmup introductions,
             boolean useAllWorkers) {
         this.context = context;
         this.state = context.state();
-        this.candidates = new Candidates(state, roster);
+        this.candidates = new Candidates(state, heartbeats);
         this.introductions = introductions;
         this.sizes = new SizeHistory(context);
-        this.holdings = new Holdings(state, roster, loads);
-        this.sharedFailover = new SharedFailover(context, roster, holdings);
+        this.holdings = new Holdings(state, heartbeats, loads);
+        this.sharedFailover = new SharedFailover(context, heartbeats, holdings);
         this.proposer = new Proposer(
-                state, roster, candidates, holdings, new MoveBudget(context.settings()), useAllWorkers, context.job());
+                state,
+                heartbeats,
+                candidates,
+                holdings,
+                new MoveBudget(context.settings()),
+                useAllWorkers,
+                context.job());
         this.lastOrder = state.plan().order();
         verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0, 0));
     }
@@ -155,11 +161,11 @@ final class Plans {
         };
     }
 
-    void renew(List<EpochState> tenures, String reason) {
+    void renew(List<EpochState> epochStates, String reason) {
         List<ControlEvent.Move> moves = new ArrayList<>();
-        for (EpochState tenure : tenures) {
-            moves.add(
-                    new ControlEvent.Move(new Epoch(state.nextEpoch() + moves.size()), tenure.range(), tenure.owner()));
+        for (EpochState epochState : epochStates) {
+            moves.add(new ControlEvent.Move(
+                    new Epoch(state.nextEpoch() + moves.size()), epochState.range(), epochState.owner()));
             holdings.expect(moves.getLast());
         }
         int wanted = state.plan().wantedWorkers();

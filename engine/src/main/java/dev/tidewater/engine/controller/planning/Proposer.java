@@ -46,13 +46,13 @@ final class Proposer {
     private static final double MIN_SHARE_AT_HOME = 0.5;
 
     /** Keys pass through each planned epoch in turn, and every grant lists all the earlier ones, so a long queue is very dear to work off. */
-    private static final int MOST_WAITING_EPOCHS = 32;
+    private static final int MAX_WAITING_EPOCHS = 32;
 
     /** Other orders must not use up the queue, since a machine that is to be switched off cannot wait. */
     private static final int ROOM_FOR_DRAINS = 8;
 
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Candidates candidates;
     private final Holdings holdings;
     private final MoveBudget budget;
@@ -65,7 +65,7 @@ final class Proposer {
 
     Proposer(
             ControlState state,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Candidates candidates,
             Holdings holdings,
             MoveBudget budget,
@@ -74,7 +74,7 @@ final class Proposer {
         this.job = job;
         this.useAllWorkers = useAllWorkers;
         this.state = state;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.candidates = candidates;
         this.holdings = holdings;
         this.budget = budget;
@@ -83,8 +83,7 @@ final class Proposer {
     Proposal of(Command command) {
         return switch (command) {
             case Command _
-            when mostWaitingEpochs()
-                    >= MOST_WAITING_EPOCHS + (command instanceof Command.Drain ? ROOM_FOR_DRAINS : 0) ->
+            when mostWaitingEpochs() >= MAX_WAITING_EPOCHS + (command instanceof Command.Drain ? ROOM_FOR_DRAINS : 0) ->
                 new Proposal.Impossible(mostWaitingEpochs() + " earlier moves of the same keys are waiting for one"
                         + " worker to hand them over; see the status, and try again when they have begun");
             case Command.Rescale(int workers) -> rescale(workers);
@@ -106,13 +105,13 @@ final class Proposer {
     private int mostWaitingEpochs() {
         Map<Epoch, Integer> places = new HashMap<>();
         int most = 0;
-        for (EpochState tenure : state.tenures()) {
-            if (!tenure.isClosed()) {
-                int place = tenure.predecessors().stream()
+        for (EpochState epochState : state.epochStates()) {
+            if (!epochState.isClosed()) {
+                int place = epochState.predecessors().stream()
                         .mapToInt(earlier -> places.getOrDefault(earlier, -1) + 1)
                         .max()
                         .orElse(0);
-                places.put(tenure.epoch(), place);
+                places.put(epochState.epoch(), place);
                 most = Math.max(most, place);
             }
         }
@@ -232,11 +231,11 @@ final class Proposer {
     }
 
     boolean cutsKeyGroups() {
-        return state.tenures().stream()
-                .anyMatch(tenure -> tenure.isCurrent()
-                        && KeyGroups.isCutBy(tenure.range().slice())
+        return state.epochStates().stream()
+                .anyMatch(epochState -> epochState.isCurrent()
+                        && KeyGroups.isCutBy(epochState.range().slice())
                         && state.layout()
-                                .keepsKeyGroupsWhole(job, tenure.range().partition()));
+                                .keepsKeyGroupsWhole(job, epochState.range().partition()));
     }
 
     private Proposal rescale(int wanted) {
@@ -262,7 +261,7 @@ final class Proposer {
 
     private Optional<Member> findAlive(String id) {
         return state.members().stream()
-                .filter(it -> it.id().equals(id) && roster.isAlive(it.term()))
+                .filter(it -> it.id().equals(id) && heartbeats.isAlive(it.term()))
                 .findFirst();
     }
 

@@ -30,7 +30,7 @@ final class Restarts {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Admissions admissions;
     private final Candidates candidates;
     private final Holdings holdings;
@@ -42,13 +42,13 @@ final class Restarts {
 
     Restarts(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Admissions admissions,
             Candidates candidates,
             Holdings holdings) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.admissions = admissions;
         this.candidates = candidates;
         this.holdings = holdings;
@@ -67,9 +67,10 @@ final class Restarts {
             heldUntilNanos = context.nanos() + beatNanos;
         }
         long leftNanos = heldUntilNanos - context.nanos();
-        return active.stream().anyMatch(worker -> roster.isAboutToBeSilent(worker, leftNanos))
-                || active.stream().allMatch(worker -> roster.reportOf(worker).isEmpty())
-                || (!admissions.waitingIds().isEmpty() && active.stream().noneMatch(roster::isResponsive));
+        return active.stream().anyMatch(worker -> heartbeats.isAboutToBeSilent(worker, leftNanos))
+                || active.stream()
+                        .allMatch(worker -> heartbeats.reportOf(worker).isEmpty())
+                || (!admissions.waitingIds().isEmpty() && active.stream().noneMatch(heartbeats::isResponsive));
     }
 
     /** The workers to start a job on that has no active one. There are none while it is better to wait for more. */
@@ -83,7 +84,7 @@ final class Restarts {
         if (!isOverdue && areMoreComing()) {
             return List.of();
         }
-        Map<Term, Long> held = bytesOnDisks(currentTenures());
+        Map<Term, Long> held = bytesOnDisks(currentEpochStates());
         boolean mayMoreCome = !isOverdue && !admissions.isQuietFor(QUIET_TIMEOUTS * context.failureTimeoutNanos());
         if (mayMoreCome
                 && isWorthWaiting(
@@ -102,13 +103,13 @@ final class Restarts {
     /** The spares that have just come back with much of the state that other workers are still fetching from the store. */
     List<Term> returned() {
         List<Term> spares = candidates.fill(List.of(), Integer.MAX_VALUE, List.of(Role.SPARE));
-        examined.removeIf(term -> !roster.isAlive(term));
+        examined.removeIf(term -> !heartbeats.isAlive(term));
         List<Term> fresh =
                 spares.stream().filter(term -> !examined.contains(term)).toList();
         examined.addAll(fresh);
         List<EpochState> recovering = fresh.isEmpty()
                 ? List.of()
-                : currentTenures().filter(this::isRecovering).toList();
+                : currentEpochStates().filter(this::isRecovering).toList();
         if (recovering.isEmpty()) {
             return List.of();
         }
@@ -128,8 +129,8 @@ final class Restarts {
                 || admissions.isAnyUnderWay()
                 || state.members().stream()
                         .anyMatch(member -> member.role() == Role.SPARE
-                                && roster.isAlive(member.term())
-                                && roster.isUntried(member.term()));
+                                && heartbeats.isAlive(member.term())
+                                && heartbeats.isUntried(member.term()));
     }
 
     /** Whether much state would otherwise move twice, or be fetched from the store. The failover of a lone worker never waits for its disk. */
@@ -138,43 +139,44 @@ final class Restarts {
         // disk.
         if (workers >= candidates.wanted()
                 && candidates.owners().stream()
-                        .anyMatch(owner -> roster.isAlive(owner) && state.isOfFormerGraph(owner))) {
+                        .anyMatch(owner -> heartbeats.isAlive(owner) && state.isOfFormerGraph(owner))) {
             return false;
         }
-        long bytes = bytesOf(currentTenures());
+        long bytes = bytesOf(currentEpochStates());
         long atStake =
                 workers < candidates.wanted() ? bytes : candidates.owners().size() > 1 ? bytes - bytesOnDisks : 0;
         return atStake > SharedFailover.muchState(context);
     }
 
-    private boolean isRecovering(EpochState tenure) {
-        return !roster.hasLanded(tenure)
-                && state.overlapping(tenure.range())
-                        .noneMatch(earlier -> !earlier.isCurrent() && roster.isAlive(earlier.owner()));
+    private boolean isRecovering(EpochState epochState) {
+        return !heartbeats.hasLanded(epochState)
+                && state.overlapping(epochState.range())
+                        .noneMatch(earlier -> !earlier.isCurrent() && heartbeats.isAlive(earlier.owner()));
     }
 
-    private Map<Term, Long> bytesOnDisks(Stream<EpochState> tenures) {
-        Leftovers leftovers = new Leftovers(state, roster);
+    private Map<Term, Long> bytesOnDisks(Stream<EpochState> epochStates) {
+        Leftovers leftovers = new Leftovers(state, heartbeats);
         Map<Term, Long> bytes = new HashMap<>();
-        tenures.forEach(tenure -> {
+        epochStates.forEach(epochState -> {
             List<Slice> counted = new ArrayList<>();
-            for (Holding.Copy copy : leftovers.copiesOf(tenure)) {
+            for (Holding.Copy copy : leftovers.copiesOf(epochState)) {
                 if (counted.stream().noneMatch(copy.slice()::overlaps)) {
                     counted.add(copy.slice());
-                    bytes.merge(copy.holder(), holdings.bytesOf(tenure, copy.slice()), Long::sum);
+                    bytes.merge(copy.holder(), holdings.bytesOf(epochState, copy.slice()), Long::sum);
                 }
             }
         });
         return bytes;
     }
 
-    private long bytesOf(Stream<EpochState> tenures) {
-        return tenures.mapToLong(
-                        tenure -> holdings.bytesOf(tenure, tenure.range().slice()))
+    private long bytesOf(Stream<EpochState> epochStates) {
+        return epochStates
+                .mapToLong(epochState ->
+                        holdings.bytesOf(epochState, epochState.range().slice()))
                 .sum();
     }
 
-    private Stream<EpochState> currentTenures() {
-        return state.tenures().stream().filter(EpochState::isCurrent);
+    private Stream<EpochState> currentEpochStates() {
+        return state.epochStates().stream().filter(EpochState::isCurrent);
     }
 }

@@ -22,14 +22,14 @@ final class SharedFailover {
     private static final int MIN_SURVIVORS_PER_FAILURE = 3;
 
     private final LeaderContext context;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Holdings holdings;
     private List<Term> sharers = List.of();
     private long untilNanos = Long.MIN_VALUE;
 
-    SharedFailover(LeaderContext context, HeartbeatTracker roster, Holdings holdings) {
+    SharedFailover(LeaderContext context, HeartbeatTracker heartbeats, Holdings holdings) {
         this.context = context;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.holdings = holdings;
     }
 
@@ -40,12 +40,13 @@ final class SharedFailover {
 
     /** Decides for the ranges that have no owner now, and returns whether the survivors are to share them. */
     boolean beginIfWorthIt(List<Term> survivors) {
-        List<EpochState> orphans = context.state().tenures().stream()
-                .filter(tenure -> tenure.isCurrent() && !roster.isAlive(tenure.owner()))
+        List<EpochState> orphans = context.state().epochStates().stream()
+                .filter(epochState -> epochState.isCurrent() && !heartbeats.isAlive(epochState.owner()))
                 .toList();
         long failed = orphans.stream().map(EpochState::owner).distinct().count();
         long bytes = orphans.stream()
-                .mapToLong(tenure -> holdings.bytesOf(tenure, tenure.range().slice()))
+                .mapToLong(epochState ->
+                        holdings.bytesOf(epochState, epochState.range().slice()))
                 .sum();
         // One that fails meanwhile counts with those that have not been replaced.
         long missing = Math.max(failed, context.state().plan().wantedWorkers() - survivors.size());
@@ -64,9 +65,9 @@ final class SharedFailover {
     boolean isUnderWay(List<Term> staying) {
         if (context.nanos() < untilNanos
                 && (!staying.containsAll(sharers)
-                        || context.state().tenures().stream()
+                        || context.state().epochStates().stream()
                                 .filter(EpochState::isCurrent)
-                                .allMatch(roster::hasLanded))) {
+                                .allMatch(heartbeats::hasLanded))) {
             untilNanos = Long.MIN_VALUE;
         }
         return context.nanos() < untilNanos;

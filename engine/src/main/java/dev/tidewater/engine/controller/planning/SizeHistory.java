@@ -23,7 +23,7 @@ final class SizeHistory {
     }
 
     /** By which the clocks of two sound controllers may differ. */
-    private static final long MOST_SKEW_MILLIS = 10_000;
+    private static final long MAX_SKEW_MILLIS = 10_000;
 
     private final ControlState state;
     private final Loop loop;
@@ -96,6 +96,6 @@ final class SizeHistory {
 
     /** Either this clock is wrong, or that one was. */
     private boolean isSizedInTheFuture() {
-        return state.plan().sizedMillis() > nowMillis() + MOST_SKEW_MILLIS;
+        return state.plan().sizedMillis() > nowMillis() + MAX_SKEW_MILLIS;
     }
 }

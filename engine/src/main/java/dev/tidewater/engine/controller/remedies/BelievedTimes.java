@@ -26,9 +26,9 @@ final class BelievedTimes {
     private final Sites sites;
     private final Set<CallSite> passedByOthers = new LinkedHashSet<>();
 
-    BelievedTimes(LeaderContext context, HeartbeatTracker roster) {
+    BelievedTimes(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
-        this.sites = new Sites(context.state(), roster);
+        this.sites = new Sites(context.state(), heartbeats);
     }
 
     Assessment assess(Remedy.BelieveTime belief) {

@@ -18,9 +18,9 @@ import org.slf4j.LoggerFactory;
  */
 final class Deaths {
     private static final Logger LOG = LoggerFactory.getLogger(Deaths.class);
-    private static final int MOST_REMEMBERED = 256;
+    private static final int MAX_REMEMBERED = 256;
     private static final Duration FIRST_PAUSE = Duration.ofSeconds(10);
-    private static final int MOST_DOUBLINGS = 8;
+    private static final int MAX_DOUBLINGS = 8;
 
     private record Death(long nonce, CallSite site, LastCall call) {
         boolean isInTheCallOf(Death other) {
@@ -68,7 +68,7 @@ final class Deaths {
                 "A worker's last process {} in the job's code, on {}",
                 call.exhausted() ? "ran out of memory" : "ended",
                 site);
-        if (byNonce.size() > MOST_REMEMBERED) {
+        if (byNonce.size() > MAX_REMEMBERED) {
             byNonce.pollFirstEntry();
         }
         if (all().filter(death::ranOutOfMemoryLike).count() >= 2) {
@@ -80,7 +80,7 @@ final class Deaths {
         long times = all().filter(death::isInTheCallOf).count();
         return times < 2
                 ? Optional.empty()
-                : Optional.of(death.stopping(FIRST_PAUSE.toMillis() << Math.min(times - 2, MOST_DOUBLINGS)));
+                : Optional.of(death.stopping(FIRST_PAUSE.toMillis() << Math.min(times - 2, MAX_DOUBLINGS)));
     }
 
     private Stream<Death> all() {

@@ -14,13 +14,13 @@ import java.util.Optional;
 /** Resumes the outputs in which no record is in doubt, so that nobody has to choose between resending and skipping none. */
 final class HarmlessDoubts {
     private final LeaderContext context;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final OutputResumer resumer;
     private boolean awaitsProducerId;
 
-    HarmlessDoubts(LeaderContext context, HeartbeatTracker roster, OutputResumer resumer) {
+    HarmlessDoubts(LeaderContext context, HeartbeatTracker heartbeats, OutputResumer resumer) {
         this.context = context;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.resumer = resumer;
     }
 
@@ -61,7 +61,7 @@ final class HarmlessDoubts {
         }
         Partition partition = blocked.doubt().partition();
         LoggedTails tails = context.state().tails();
-        List<Receipt> reported = roster.reportOf(blocked.term()).map(Report::lostOutputs).orElse(List.of()).stream()
+        List<Receipt> reported = heartbeats.reportOf(blocked.term()).map(Report::lostOutputs).orElse(List.of()).stream()
                 .filter(receipt -> receipt.partition().equals(partition))
                 .toList();
         return !reported.isEmpty()

@@ -35,7 +35,7 @@ public final class HungCalls {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final StuckWorkers stuck;
     private final ControlCopies copies;
     private final Sites sites;
@@ -45,14 +45,14 @@ public final class HungCalls {
     /** When this leader first saw each pause that stands. */
     private final Map<HungCall, Long> pausedNanos = new HashMap<>();
 
-    public HungCalls(LeaderContext context, HeartbeatTracker roster, StuckWorkers stuck, ControlCopies copies) {
+    public HungCalls(LeaderContext context, HeartbeatTracker heartbeats, StuckWorkers stuck, ControlCopies copies) {
         this.copies = copies;
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.stuck = stuck;
-        this.sites = new Sites(state, roster);
-        this.inquiries = new Inquiries(context, roster);
+        this.sites = new Sites(state, heartbeats);
+        this.inquiries = new Inquiries(context, heartbeats);
     }
 
     /** Must come before the worker's term ends, since its successors may begin then. */
@@ -90,7 +90,8 @@ public final class HungCalls {
                 .filter(call -> !call.site().isView() && !call.ahead() && !call.lifted())
                 .filter(call -> !state.remedies().isSkipping(call.site()))
                 .filter(call -> (call.isPause() && call.inTimestamp())
-                        || sites.tenuresAt(call.site()).anyMatch(tenure -> !roster.isAlive(tenure.owner())))
+                        || sites.epochStatesAt(call.site())
+                                .anyMatch(epochState -> !heartbeats.isAlive(epochState.owner())))
                 .filter(call -> !inquiries.isOpen(call.site()))
                 .map(call -> CallProblem.CALL_HUNG
                         .of(
@@ -188,8 +189,8 @@ public final class HungCalls {
         if (!call.site().isTimer()) {
             return sites.isPassed(call.site());
         }
-        return sites.tenuresAt(call.site())
-                .allMatch(tenure -> state.findMember(tenure.owner())
+        return sites.epochStatesAt(call.site())
+                .allMatch(epochState -> state.findMember(epochState.owner())
                         .filter(owner -> state.hungCalls().stream()
                                 .noneMatch(other -> other.site().equals(call.site())
                                         && other.build().equals(owner.code().build())))

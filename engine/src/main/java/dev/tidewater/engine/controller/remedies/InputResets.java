@@ -31,26 +31,26 @@ import java.util.stream.Stream;
 final class InputResets {
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Planning planning;
 
-    InputResets(LeaderContext context, HeartbeatTracker roster, Planning planning) {
+    InputResets(LeaderContext context, HeartbeatTracker heartbeats, Planning planning) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.planning = planning;
     }
 
     /** What the owners of all the ranges that read a partition say of that; or nothing, unless each has a live owner that has begun. */
     List<SourceStatus> rangesOf(int stage, int partition) {
-        List<EpochState> tenures = tenuresOf(stage, partition).toList();
-        List<RangeStatus> begun = tenures.stream()
-                .filter(tenure -> roster.canKeepRanges(tenure.owner()))
-                .flatMap(tenure -> roster.statusOf(tenure).stream())
+        List<EpochState> epochStates = epochStatesOf(stage, partition).toList();
+        List<RangeStatus> begun = epochStates.stream()
+                .filter(epochState -> heartbeats.canKeepRanges(epochState.owner()))
+                .flatMap(epochState -> heartbeats.statusOf(epochState).stream())
                 .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
                 .toList();
         int id = state.layout().ids().idOfSource(stage, partition);
-        return begun.size() == tenures.size()
+        return begun.size() == epochStates.size()
                 ? begun.stream().flatMap(status -> status.sourcesIn(id)).toList()
                 : List.of();
     }
@@ -60,7 +60,7 @@ final class InputResets {
         Set<Integer> partitions = new TreeSet<>();
         for (Member member : state.members()) {
             for (RangeStatus range :
-                    roster.reportOf(member.term()).map(Report::ranges).orElse(List.of())) {
+                    heartbeats.reportOf(member.term()).map(Report::ranges).orElse(List.of())) {
                 for (SourceStatus source : range.bySource()) {
                     if (source.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
                         partitions.add(source.partition());
@@ -127,7 +127,7 @@ final class InputResets {
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()
-                        .flatMap(reset -> tenuresOf(stage, reset.partition()))
+                        .flatMap(reset -> epochStatesOf(stage, reset.partition()))
                         .distinct()
                         .toList(),
                 reason);
@@ -136,10 +136,10 @@ final class InputResets {
     private boolean isNeeded(int stage, InputState.Reset reset) {
         return readersOf(stage, reset.partition())
                 .flatMap(state::overlapping)
-                .anyMatch(tenure -> tenure.epoch().compareTo(reset.firstEpoch()) < 0);
+                .anyMatch(epochState -> epochState.epoch().compareTo(reset.firstEpoch()) < 0);
     }
 
-    private Stream<EpochState> tenuresOf(int stage, int partition) {
+    private Stream<EpochState> epochStatesOf(int stage, int partition) {
         return readersOf(stage, partition).flatMap(state::currentIn);
     }
 

@@ -27,18 +27,18 @@ import java.util.stream.Stream;
  */
 final class Inquiries {
     /** Assignments carry them all, and none may be forgotten before the job is past it. Beyond this many, ranges wait. */
-    private static final int MOST_TIMELESS = 256;
+    private static final int MAX_TIMELESS = 256;
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Sites sites;
 
-    Inquiries(LeaderContext context, HeartbeatTracker roster) {
+    Inquiries(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
-        this.sites = new Sites(state, roster);
+        this.heartbeats = heartbeats;
+        this.sites = new Sites(state, heartbeats);
     }
 
     /** @param copied the hung calls in the store's copy of the control state */
@@ -69,7 +69,7 @@ final class Inquiries {
 
     /** Whether it is known that those ranges must read the time, to agree with one that has. */
     boolean needsTime(CallSite site) {
-        return isOpen(site) && sites.tenuresPast(site).anyMatch(tenure -> !hasNotRead(tenure, site));
+        return isOpen(site) && sites.epochStatesPast(site).anyMatch(epochState -> !hasNotRead(epochState, site));
     }
 
     Stream<Problem> problems() {
@@ -101,7 +101,7 @@ final class Inquiries {
         if (!hasRoom()) {
             return problemAt(
                     site,
-                    who + ", until the job is past some of the " + MOST_TIMELESS + " that have hung like it. " + force,
+                    who + ", until the job is past some of the " + MAX_TIMELESS + " that have hung like it. " + force,
                     true);
         }
         return state.remedies().isSkipping(site)
@@ -124,20 +124,22 @@ final class Inquiries {
     }
 
     private boolean hasRoom() {
-        return state.hungCalls().stream().filter(HungCall::uncopied).count() < MOST_TIMELESS;
+        return state.hungCalls().stream().filter(HungCall::uncopied).count() < MAX_TIMELESS;
     }
 
     /** A later epoch gets its keys from these, and hears of the decision with them. */
     private boolean isUnreadByAll(CallSite site) {
-        return sites.tenuresAt(site).allMatch(tenure -> hasNotRead(tenure, site));
+        return sites.epochStatesAt(site).allMatch(epochState -> hasNotRead(epochState, site));
     }
 
     /** An answer to an earlier inquiry does not count, since the range may have read the time after a retry. */
-    private boolean hasNotRead(EpochState tenure, CallSite site) {
+    private boolean hasNotRead(EpochState epochState, CallSite site) {
         return callsAt(site)
                 .filter(HungCall::inquires)
-                .anyMatch(call -> roster.reportOf(tenure.owner())
-                        .filter(report -> report.unreadTimes().contains(new UnreadTime(tenure.epoch(), call.inquiry())))
+                .anyMatch(call -> heartbeats
+                        .reportOf(epochState.owner())
+                        .filter(report ->
+                                report.unreadTimes().contains(new UnreadTime(epochState.epoch(), call.inquiry())))
                         .isPresent());
     }
 

@@ -112,16 +112,16 @@ public final class JournalReplacer {
         List<Checkpoint> fallbacks = new ArrayList<>();
         List<EpochState> lost = Stream.concat(
                         watch.lostOwners().stream()
-                                .flatMap(member -> state.tenuresOf(member.term()))
+                                .flatMap(member -> state.epochStatesOf(member.term()))
                                 .filter(it -> !it.isClosed()),
                         watch.leftInTheJournal().stream())
                 .sorted(Comparator.comparing(EpochState::epoch))
                 .toList();
-        for (EpochState tenure : lost) {
-            Optional<Checkpoint> fallback = Fallbacks.find(state, tenure, lost::contains);
+        for (EpochState epochState : lost) {
+            Optional<Checkpoint> fallback = Fallbacks.find(state, epochState, lost::contains);
             if (fallback.isEmpty()) {
-                return new Assessment.Refused(
-                        "range " + tenure.range() + " has no snapshot to go back to. Start a new job from a savepoint");
+                return new Assessment.Refused("range " + epochState.range()
+                        + " has no snapshot to go back to. Start a new job from a savepoint");
             }
             fallbacks.add(fallback.get());
         }
@@ -201,15 +201,16 @@ public final class JournalReplacer {
         if (watch.successor().isEmpty()) {
             return Optional.of("It waits for the new topic " + context.topics().journal());
         }
-        return state.tenures().stream()
-                .filter(tenure -> tenure.closing()
+        return state.epochStates().stream()
+                .filter(epochState -> epochState
+                        .closing()
                         .map(closing ->
-                                state.isBuiltOn(tenure) && !closing.spans().isEmpty())
+                                state.isBuiltOn(epochState) && !closing.spans().isEmpty())
                         .orElse(true))
                 .findFirst()
-                .map(tenure -> describeLostState()
+                .map(epochState -> describeLostState()
                         .map(what -> "But " + what)
-                        .orElse("It waits for range " + tenure.range()
+                        .orElse("It waits for range " + epochState.range()
                                 + " to be saved to the store. If that lasts, start a new job from a savepoint"))
                 .or(() -> describeLostOutputs().map(what -> "But " + what))
                 .or(() -> Optional.of("It waits until the results of earlier moves and failovers are published")

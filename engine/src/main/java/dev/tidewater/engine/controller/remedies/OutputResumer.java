@@ -39,18 +39,18 @@ final class OutputResumer {
     }
 
     private final LeaderContext context;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final ClosingTerms closingTerms;
     private final JournalReplacer journalReplacer;
 
     OutputResumer(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             ClosingTerms closingTerms,
             JournalReplacer journalReplacer) {
         this.journalReplacer = journalReplacer;
         this.context = context;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.closingTerms = closingTerms;
     }
 
@@ -106,12 +106,12 @@ final class OutputResumer {
     }
 
     private List<OutputDoubt> doubtsOf(Member member) {
-        boolean ownerPublishes =
-                member.resumptions().isEmpty() || (journalReplacer.isUnderWay() && roster.isUpToDate(member.term()));
-        if (!roster.isResponsive(member.term()) || !ownerPublishes) {
+        boolean ownerPublishes = member.resumptions().isEmpty()
+                || (journalReplacer.isUnderWay() && heartbeats.isUpToDate(member.term()));
+        if (!heartbeats.isResponsive(member.term()) || !ownerPublishes) {
             return closingTerms.doubtsOf(member.term(), member.resumptions());
         }
-        return roster.reportOf(member.term()).map(Report::outputDoubts).orElse(List.of());
+        return heartbeats.reportOf(member.term()).map(Report::outputDoubts).orElse(List.of());
     }
 
     private static Optional<String> refusal(Remedy.ResumeOutput remedy, List<Blocked> blocked) {
@@ -152,7 +152,7 @@ final class OutputResumer {
         }
         String restarted = blocked.stream()
                 .map(Blocked::publisher)
-                .filter(admission -> roster.isAlive(admission.term()))
+                .filter(admission -> heartbeats.isAlive(admission.term()))
                 .map(admission -> admission.info().id())
                 .distinct()
                 .collect(Collectors.joining(", "));

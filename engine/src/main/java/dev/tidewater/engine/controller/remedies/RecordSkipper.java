@@ -26,14 +26,14 @@ final class RecordSkipper {
     private final LeaderContext context;
     private final Sites sites;
     private final Inquiries inquiries;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final StuckWorkers stuck;
 
-    RecordSkipper(LeaderContext context, HeartbeatTracker roster, StuckWorkers stuck) {
+    RecordSkipper(LeaderContext context, HeartbeatTracker heartbeats, StuckWorkers stuck) {
         this.context = context;
-        this.sites = new Sites(context.state(), roster);
-        this.inquiries = new Inquiries(context, roster);
-        this.roster = roster;
+        this.sites = new Sites(context.state(), heartbeats);
+        this.inquiries = new Inquiries(context, heartbeats);
+        this.heartbeats = heartbeats;
         this.stuck = stuck;
     }
 
@@ -100,8 +100,8 @@ final class RecordSkipper {
             return false;
         }
         return skip.site().isTimer()
-                ? sites.tenuresAt(skip.site())
-                        .flatMap(tenure -> roster.reportOf(tenure.owner()).stream())
+                ? sites.epochStatesAt(skip.site())
+                        .flatMap(epochState -> heartbeats.reportOf(epochState.owner()).stream())
                         .anyMatch(report -> report.skippedTimers().contains(nonce))
                 : sites.isPassed(skip.site());
     }
@@ -131,8 +131,8 @@ final class RecordSkipper {
                             + " that is mended, or run '" + site.retryCommand()
                             + "'. With --force they go on without it, and may differ on which events are late");
         }
-        List<CallSite> blockers = sites.tenuresAt(site)
-                .flatMap(tenure -> roster.statusOf(tenure).flatMap(RangeStatus::blockedOn).stream())
+        List<CallSite> blockers = sites.epochStatesAt(site)
+                .flatMap(epochState -> heartbeats.statusOf(epochState).flatMap(RangeStatus::blockedOn).stream())
                 .toList();
         boolean hasHung = context.state().hungCalls().stream()
                 .anyMatch(call -> !call.lifted() && call.site().equals(site));

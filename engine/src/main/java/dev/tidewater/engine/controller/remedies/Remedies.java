@@ -47,7 +47,7 @@ public final class Remedies {
 
     public Remedies(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Planning planning,
             ClosingTerms closingTerms,
             StuckWorkers stuck,
@@ -69,15 +69,15 @@ public final class Remedies {
         this.hungCalls = hungCalls;
         this.context = context;
         this.state = context.state();
-        this.skipper = new RecordSkipper(context, roster, stuck);
-        this.beliefs = new BelievedTimes(context, roster);
-        this.resumer = new OutputResumer(context, roster, closingTerms, journalReplacer);
-        this.harmlessDoubts = new HarmlessDoubts(context, roster, resumer);
-        this.goneWorkers = new GoneWorkers(context, roster);
+        this.skipper = new RecordSkipper(context, heartbeats, stuck);
+        this.beliefs = new BelievedTimes(context, heartbeats);
+        this.resumer = new OutputResumer(context, heartbeats, closingTerms, journalReplacer);
+        this.harmlessDoubts = new HarmlessDoubts(context, heartbeats, resumer);
+        this.goneWorkers = new GoneWorkers(context, heartbeats);
         this.joinOrderer = new JoinOrderer(context);
         this.adopter = new PartitionAdopter(context, journalReplacer);
 
-        InputResets resets = new InputResets(context, roster, planning);
+        InputResets resets = new InputResets(context, heartbeats, planning);
         this.tombstoneWatch = new TombstoneWatch(context);
         this.resetter = new InputResetter(context, resets, tombstoneWatch);
         this.inputWatch = new InputWatch(context, resets);

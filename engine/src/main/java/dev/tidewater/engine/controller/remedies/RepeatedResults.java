@@ -50,7 +50,7 @@ public final class RepeatedResults implements DuplicateMonitor.Holder {
     public void onExpired(List<LateCopy> copies) {
         context.decisions()
                 .decide(new ControlEvent.CopiesExpired(
-                        copies.stream().limit(DuplicateMonitor.MOST_PER_RECORD).toList()));
+                        copies.stream().limit(DuplicateMonitor.MAX_PER_RECORD).toList()));
     }
 
     @Override

@@ -19,16 +19,16 @@ import java.util.stream.Stream;
 /** Finds the ranges that a record or a timer may belong to, and how far they have come. */
 final class Sites {
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
 
-    Sites(ControlState state, HeartbeatTracker roster) {
+    Sites(ControlState state, HeartbeatTracker heartbeats) {
         this.state = state;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
     }
 
     /** Offsets in reports are those of commits that count, so no later owner can come to the record again. */
     boolean isPassed(CallSite site) {
-        return tenuresAt(site).allMatch(tenure -> hasPassed(tenure, site));
+        return epochStatesAt(site).allMatch(epochState -> hasPassed(epochState, site));
     }
 
     /**
@@ -42,15 +42,16 @@ final class Sites {
                 .flatMap(input -> input.state().growths().stream())
                 .flatMap(growth -> growth.startsIn(site.partition().index()).values().stream())
                 .allMatch(start -> start <= site.offset());
-        return tenuresAt(site)
-                .filter(tenure -> hasPassed(tenure, site))
-                .mapToInt(tenure -> tenure.range().partition())
+        return epochStatesAt(site)
+                .filter(epochState -> hasPassed(epochState, site))
+                .mapToInt(epochState -> epochState.range().partition())
                 .anyMatch(itsHome ->
                         isReadByAll || itsHome == home || partitionOf(site).equals(OptionalInt.of(itsHome)));
     }
 
-    private boolean hasPassed(EpochState tenure, CallSite site) {
-        return roster.statusOf(tenure)
+    private boolean hasPassed(EpochState epochState, CallSite site) {
+        return heartbeats
+                .statusOf(epochState)
                 .filter(status -> offsetsAt(site, status).allMatch(offset -> offset > site.offset()))
                 .isPresent();
     }
@@ -63,14 +64,14 @@ final class Sites {
     }
 
     boolean isLeapQuestionedAt(CallSite site) {
-        return tenuresAt(site)
-                .flatMap(tenure -> roster.statusOf(tenure).flatMap(Sites::questionedLeapOf).stream())
+        return epochStatesAt(site)
+                .flatMap(epochState -> heartbeats.statusOf(epochState).flatMap(Sites::questionedLeapOf).stream())
                 .anyMatch(site::equals);
     }
 
-    Stream<EpochState> tenuresPast(CallSite site) {
-        return tenuresAt(site)
-                .filter(tenure -> roster.statusOf(tenure).stream()
+    Stream<EpochState> epochStatesPast(CallSite site) {
+        return epochStatesAt(site)
+                .filter(epochState -> heartbeats.statusOf(epochState).stream()
                         .flatMapToLong(status -> offsetsAt(site, status))
                         .anyMatch(offset -> offset > site.offset()));
     }
@@ -82,7 +83,7 @@ final class Sites {
                 : range.sourcesIn(partitionOf(site).orElseThrow()).mapToLong(SourceStatus::offset);
     }
 
-    Stream<EpochState> tenuresAt(CallSite site) {
+    Stream<EpochState> epochStatesAt(CallSite site) {
         return partitionOf(site).stream()
                 .boxed()
                 .flatMap(partition -> Stream.concat(readers(partition, site), preloading(partition, site)));
@@ -106,8 +107,8 @@ final class Sites {
                         .isEmpty()) {
             return Stream.empty();
         }
-        return Preloads.readersOf(topology.stageOf(partition), state, roster)
-                .filter(tenure -> tenure.range().partition() != partition);
+        return Preloads.readersOf(topology.stageOf(partition), state, heartbeats)
+                .filter(epochState -> epochState.range().partition() != partition);
     }
 
     /** As the job numbers them. */

@@ -58,7 +58,7 @@ public final class Cut {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final boolean mayPause;
     private final Optional<Stop> stop;
     private final Duration timeout;
@@ -72,14 +72,14 @@ public final class Cut {
 
     private Cut(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             boolean mayPause,
             Optional<Stop> stop,
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.mayPause = mayPause;
         this.stop = stop;
         this.timeout = timeout;
@@ -89,35 +89,41 @@ public final class Cut {
     }
 
     static void make(
-            LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, true, Optional.empty(), timeout, then)
+            LeaderContext context,
+            HeartbeatTracker heartbeats,
+            Duration timeout,
+            Consumer<Result<List<Checkpoint>>> then) {
+        new Cut(context, heartbeats, true, Optional.empty(), timeout, then)
                 .visit(firstStages(context.job().stages().size()));
     }
 
     /** Goes through the same steps and pauses nothing, to learn whether the later stages would drain in time. */
     static void rehearse(
-            LeaderContext context, HeartbeatTracker roster, Duration timeout, Consumer<Result<List<Checkpoint>>> then) {
-        rehearse(firstStages(context.job().stages().size()), context, roster, timeout, then);
+            LeaderContext context,
+            HeartbeatTracker heartbeats,
+            Duration timeout,
+            Consumer<Result<List<Checkpoint>>> then) {
+        rehearse(firstStages(context.job().stages().size()), context, heartbeats, timeout, then);
     }
 
     /** The same with these visits. It can fail as {@link #stepOf} does. */
     public static void rehearse(
             List<Visit> visits,
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, Optional.empty(), timeout, then).visit(visits);
+        new Cut(context, heartbeats, false, Optional.empty(), timeout, then).visit(visits);
     }
 
     /** Cuts the stages that have been stopped, and has the next one, if there is one, read its input to the end. */
     static void upTo(
             Stop stop,
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, Optional.of(stop), timeout, then)
+        new Cut(context, heartbeats, false, Optional.of(stop), timeout, then)
                 .visit(firstStages(
                         Math.min(stop.stages() + 1, context.job().stages().size())));
     }
@@ -127,10 +133,10 @@ public final class Cut {
             Stop stop,
             List<Visit> visits,
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Duration timeout,
             Consumer<Result<List<Checkpoint>>> then) {
-        new Cut(context, roster, false, Optional.of(stop), timeout, then).visit(visits);
+        new Cut(context, heartbeats, false, Optional.of(stop), timeout, then).visit(visits);
     }
 
     private static List<Visit> firstStages(int count) {
@@ -166,16 +172,16 @@ public final class Cut {
     private void cutAt(Visit visit, List<Integer> partitions, List<Long> ends, boolean pause, Runnable next) {
         Map<Term, List<Request.Reach>> reaches = new TreeMap<>();
         for (int i = 0; i < partitions.size(); i++) {
-            for (EpochState tenure :
+            for (EpochState epochState :
                     state.currentIn(Range.whole(partitions.get(i))).toList()) {
-                if (!roster.isAlive(tenure.owner())) {
-                    fail(tenure.range() + " has no owner");
+                if (!heartbeats.isAlive(epochState.owner())) {
+                    fail(epochState.range() + " has no owner");
                     return;
                 }
-                reaches.computeIfAbsent(tenure.owner(), _ -> new ArrayList<>())
-                        .add(new Request.Reach(tenure.epoch(), ends.get(i)));
+                reaches.computeIfAbsent(epochState.owner(), _ -> new ArrayList<>())
+                        .add(new Request.Reach(epochState.epoch(), ends.get(i)));
                 if (pause) {
-                    paused.add(tenure.epoch());
+                    paused.add(epochState.epoch());
                 }
             }
         }
@@ -213,8 +219,9 @@ public final class Cut {
 
     /** A worker answers only once its ranges have come far enough and their outputs are published, so its report has the cause. */
     private String explain(String id, Term owner, List<Request.Reach> reaches, String failure) {
-        Optional<String> cause = roster.reportOf(owner)
-                .filter(_ -> roster.isResponsive(owner))
+        Optional<String> cause = heartbeats
+                .reportOf(owner)
+                .filter(_ -> heartbeats.isResponsive(owner))
                 .flatMap(report -> Stream.concat(
                                 report.problems().stream().map(problem -> "it " + problem.text()),
                                 report.ranges().stream().flatMap(range -> shortfallOf(range, reaches).stream()))

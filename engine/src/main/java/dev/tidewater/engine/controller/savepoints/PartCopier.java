@@ -44,7 +44,7 @@ import java.util.stream.Collectors;
 final class PartCopier {
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final SavepointId id;
     private final StoreGuard guard;
 
@@ -63,14 +63,14 @@ final class PartCopier {
 
     PartCopier(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             StoreGuard guard,
             SavepointId id,
             Consumer<Optional<String>> onDone) {
         this.guard = guard;
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.id = id;
         this.onDone = onDone;
         this.publishing = new Backoff(context.ports().loop());
@@ -100,7 +100,7 @@ final class PartCopier {
     }
 
     Optional<String> problem() {
-        problems.keySet().removeIf(term -> !roster.isAlive(term));
+        problems.keySet().removeIf(term -> !heartbeats.isAlive(term));
         return publishing.problem().or(() -> problems.values().stream().findFirst());
     }
 
@@ -125,10 +125,10 @@ final class PartCopier {
     /** Whoever owns the keys now is likely to have the runs on its disk. */
     private Optional<Term> copierOf(Checkpoint part) {
         Optional<Term> copier = Optional.ofNullable(copiers.get(part.epoch()))
-                .filter(roster::isAlive)
+                .filter(heartbeats::isAlive)
                 .or(() -> state.currentIn(part.range())
                         .map(EpochState::owner)
-                        .filter(roster::isAlive)
+                        .filter(heartbeats::isAlive)
                         .findFirst());
         copier.ifPresent(term -> copiers.put(part.epoch(), term));
         return copier;

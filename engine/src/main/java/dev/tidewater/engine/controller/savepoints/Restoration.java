@@ -264,8 +264,8 @@ public final class Restoration {
         Repeats repeats = new Repeats(context, site, state.layout());
         boolean needsConsent = origin.filter(it -> !it.allowRepeats()).isPresent();
         // State that was moved to other partitions is in the job's own runs already.
-        boolean readsIt = state.tenures().stream()
-                .flatMap(tenure -> tenure.closing().stream())
+        boolean readsIt = state.epochStates().stream()
+                .flatMap(epochState -> epochState.closing().stream())
                 .flatMap(start -> start.layers().stream())
                 .anyMatch(layer -> id.owns(layer.run()));
         Tasks.Task<Optional<String>> task = () -> {

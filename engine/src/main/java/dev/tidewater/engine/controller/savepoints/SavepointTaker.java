@@ -45,12 +45,12 @@ public final class SavepointTaker {
 
     private static final Logger LOG = LoggerFactory.getLogger(SavepointTaker.class);
     private static final int TIMEOUTS_TO_FIND_A_CUT = 20;
-    private static final int MOST_PAUSES = 5;
+    private static final int MAX_PAUSES = 5;
     private static final int TIMEOUTS_UNTIL_LAST_SWEEP = 40;
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final StoreGuard guard;
     private final SavepointAudit audit;
     private @Nullable PartCopier copying;
@@ -61,11 +61,11 @@ public final class SavepointTaker {
     private boolean betweenAttempts;
     private Runnable afterAttempt = () -> {};
 
-    public SavepointTaker(LeaderContext context, HeartbeatTracker roster, StoreGuard guard) {
+    public SavepointTaker(LeaderContext context, HeartbeatTracker heartbeats, StoreGuard guard) {
         this.guard = guard;
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.audit = new SavepointAudit(context, guard);
     }
 
@@ -143,7 +143,7 @@ public final class SavepointTaker {
             }
         }
         for (int stage = 0; stage < state.layout().inputs().size(); stage++) {
-            if (Preloads.readersOf(stage, state, roster).findAny().isPresent()) {
+            if (Preloads.readersOf(stage, state, heartbeats).findAny().isPresent()) {
                 return Optional.of("the job is still loading the older rows of topic "
                         + state.layout().inputs().get(stage).topic()
                         + ", which has gained partitions. Take the savepoint once it has");
@@ -208,7 +208,7 @@ public final class SavepointTaker {
 
     private void carryOn(LoggedSavepoint saving) {
         if (saving.phase() == SaveStatus.Phase.COPYING) {
-            copying = new PartCopier(context, roster, guard, saving.id(), this::end);
+            copying = new PartCopier(context, heartbeats, guard, saving.id(), this::end);
             copying.start();
             return;
         }
@@ -224,12 +224,12 @@ public final class SavepointTaker {
             tryToStop(state.stopAt(id).get());
             return;
         }
-        Runnable cut = () -> Cut.make(context, roster, cutTimeout(), unlessFailed(id, this::onCut));
+        Runnable cut = () -> Cut.make(context, heartbeats, cutTimeout(), unlessFailed(id, this::onCut));
         if (context.job().stages().stream().noneMatch(Stage::isInternal)) {
             cut.run();
             return;
         }
-        Cut.rehearse(context, roster, cutTimeout(), unlessFailed(id, _ -> {
+        Cut.rehearse(context, heartbeats, cutTimeout(), unlessFailed(id, _ -> {
             pauses++;
             cut.run();
         }));
@@ -238,7 +238,7 @@ public final class SavepointTaker {
     /** Stopping a stage before it has drained would strand the records that are on their way to it. */
     private void tryToStop(Stop stop) {
         SavepointId id = stop.savepoint();
-        Cut.upTo(stop, context, roster, cutTimeout(), unlessFailed(id, parts -> {
+        Cut.upTo(stop, context, heartbeats, cutTimeout(), unlessFailed(id, parts -> {
             if (stop.stages() == state.layout().inputs().size()) {
                 onCut(parts);
             } else {
@@ -257,8 +257,10 @@ public final class SavepointTaker {
         long offsets = state.layout()
                 .partitionsOf(stop.stages())
                 .mapToLong(partition -> state.currentIn(Range.whole(partition))
-                        .mapToLong(tenure ->
-                                roster.statusOf(tenure).map(RangeStatus::offset).orElse(0L))
+                        .mapToLong(epochState -> heartbeats
+                                .statusOf(epochState)
+                                .map(RangeStatus::offset)
+                                .orElse(0L))
                         .min()
                         .orElse(0))
                 .sum();
@@ -274,7 +276,7 @@ public final class SavepointTaker {
      */
     private Duration cutTimeout() {
         long slowestMillis = state.members().stream()
-                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .flatMap(member -> heartbeats.reportOf(member.term()).stream())
                 .mapToLong(Report::commitTimeoutMillis)
                 .max()
                 .orElse(0);
@@ -304,7 +306,7 @@ public final class SavepointTaker {
         state.stopAt(id).ifPresent(this::noteDraining);
         if (context.nanos() - cutBeganNanos
                         > TIMEOUTS_TO_FIND_A_CUT * cutTimeout().toNanos()
-                || pauses >= MOST_PAUSES) {
+                || pauses >= MAX_PAUSES) {
             end(Optional.of("no consistent cut could be made; the last attempt failed because " + why
                     + ". Try again when every range has an owner and later stages keep up with their input"));
         } else {

@@ -30,7 +30,7 @@ final class PlanProgress {
     private static final Logger LOG = LoggerFactory.getLogger(PlanProgress.class);
 
     /** A larger plan would bury the rest of the log, so its other moves are for the debug level and the workers' logs. */
-    private static final int MOST_MOVES_LOGGED = 64;
+    private static final int MAX_MOVES_LOGGED = 64;
 
     private static final class Moving {
         final String from;
@@ -47,7 +47,7 @@ final class PlanProgress {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Map<Epoch, Moving> moves = new TreeMap<>();
 
     /** The ids of terms that have ended, until their ranges have new owners. */
@@ -55,16 +55,16 @@ final class PlanProgress {
 
     private final List<PastPlan> overtaken = new ArrayList<>();
 
-    PlanProgress(LeaderContext context, HeartbeatTracker roster) {
+    PlanProgress(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
     }
 
     void start() {
-        state.tenures().stream()
-                .filter(tenure -> tenure.isCurrent() && isUnderWay())
-                .forEach(tenure -> moves.put(tenure.epoch(), new Moving("", 0)));
+        state.epochStates().stream()
+                .filter(epochState -> epochState.isCurrent() && isUnderWay())
+                .forEach(epochState -> moves.put(epochState.epoch(), new Moving("", 0)));
         follow();
     }
 
@@ -74,7 +74,9 @@ final class PlanProgress {
             onPlanned(planned);
         } else if (event instanceof ControlEvent.TermEnded ended) {
             String id = state.member(ended.term()).id();
-            state.tenuresOf(ended.term()).filter(EpochState::isCurrent).forEach(it -> lastOwners.put(it.epoch(), id));
+            state.epochStatesOf(ended.term())
+                    .filter(EpochState::isCurrent)
+                    .forEach(it -> lastOwners.put(it.epoch(), id));
         }
     }
 
@@ -102,7 +104,7 @@ final class PlanProgress {
         for (ControlEvent.Move move : planned.moves()) {
             Moving moving = estimate(move);
             moves.put(move.epoch(), moving);
-            if (logged++ < MOST_MOVES_LOGGED || LOG.isDebugEnabled()) {
+            if (logged++ < MAX_MOVES_LOGGED || LOG.isDebugEnabled()) {
                 LOG.info(
                         "Plan {}: {} {} {}",
                         planned.plan().number(),
@@ -127,31 +129,32 @@ final class PlanProgress {
     private Moving estimate(ControlEvent.Move move) {
         List<EpochState> earlier = state.currentIn(move.range()).toList();
         long bytes = earlier.stream()
-                .filter(tenure -> !tenure.owner().equals(move.owner()))
-                .mapToLong(tenure -> bytesWithin(tenure, move.range()))
+                .filter(epochState -> !epochState.owner().equals(move.owner()))
+                .mapToLong(epochState -> bytesWithin(epochState, move.range()))
                 .sum();
         String from = earlier.stream()
                 .max(Comparator.comparingInt(
-                        tenure -> common(tenure, move.range()).width()))
-                .map(tenure -> state.findMember(tenure.owner())
+                        epochState -> common(epochState, move.range()).width()))
+                .map(epochState -> state.findMember(epochState.owner())
                         .map(Member::id)
-                        .orElseGet(() -> lastOwners.getOrDefault(tenure.epoch(), "")))
+                        .orElseGet(() -> lastOwners.getOrDefault(epochState.epoch(), "")))
                 .orElse("");
         return new Moving(from, bytes);
     }
 
-    private long bytesWithin(EpochState tenure, Range range) {
-        long reported = roster.lastKnownStatusOf(tenure).map(RangeStatus::bytes).orElse(0L);
+    private long bytesWithin(EpochState epochState, Range range) {
+        long reported =
+                heartbeats.lastKnownStatusOf(epochState).map(RangeStatus::bytes).orElse(0L);
 
-        Moving moving = moves.get(tenure.epoch());
-        long bytes = Math.max(Math.max(reported, tenure.closingBytes()), moving == null ? 0 : moving.bytes);
+        Moving moving = moves.get(epochState.epoch());
+        long bytes = Math.max(Math.max(reported, epochState.closingBytes()), moving == null ? 0 : moving.bytes);
         return (long) ((double) bytes
-                * common(tenure, range).width()
-                / tenure.range().slice().width());
+                * common(epochState, range).width()
+                / epochState.range().slice().width());
     }
 
-    private static Slice common(EpochState tenure, Range range) {
-        return tenure.range().slice().intersect(range.slice());
+    private static Slice common(EpochState epochState, Range range) {
+        return epochState.range().slice().intersect(range.slice());
     }
 
     private void follow() {
@@ -167,12 +170,13 @@ final class PlanProgress {
         moves.entrySet().removeIf(move -> !move.getValue().landed && !state.isCurrent(move.getKey()));
         moves.forEach((epoch, moving) -> {
             if (!moving.landed) {
-                EpochState tenure = state.tenure(epoch);
-                roster.statusOf(tenure)
+                EpochState epochState = state.epochState(epoch);
+                heartbeats
+                        .statusOf(epochState)
                         .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
                         .ifPresent(status -> moving.bytesLeft = status.bytesLeft());
                 moving.bytes = Math.max(moving.bytes, moving.bytesLeft);
-                moving.landed = roster.hasLanded(tenure);
+                moving.landed = heartbeats.hasLanded(epochState);
                 moving.bytesLeft = moving.landed ? 0 : moving.bytesLeft;
             }
         });

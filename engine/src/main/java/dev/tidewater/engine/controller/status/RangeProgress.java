@@ -68,16 +68,16 @@ final class RangeProgress {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final StuckWorkers stuck;
     private final InputEnds ends;
     private final long patienceNanos;
     private final Map<Epoch, Track> tracks = new HashMap<>();
 
-    RangeProgress(LeaderContext context, HeartbeatTracker roster, StuckWorkers stuck) {
+    RangeProgress(LeaderContext context, HeartbeatTracker heartbeats, StuckWorkers stuck) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.stuck = stuck;
         this.ends = new InputEnds(context);
         // An ordinary failover takes less, and so does the wait for the next commit.
@@ -95,15 +95,15 @@ final class RangeProgress {
         Set<Integer> doubted = new TreeSet<>();
         long waitedNanos = 0;
         tracks.keySet().removeIf(epoch -> !state.isCurrent(epoch));
-        for (EpochState tenure : state.tenures()) {
-            if (tenure.isCurrent()) {
-                RangeStatus range = statusOf(tenure);
-                Track track = trackOf(tenure);
+        for (EpochState epochState : state.epochStates()) {
+            if (epochState.isCurrent()) {
+                RangeStatus range = statusOf(epochState);
+                Track track = trackOf(epochState);
                 ranges.add(range);
                 measureAge(range, track, now);
                 waitedNanos = Math.max(waitedNanos, track.oldestEventNanos);
                 if (now - track.wellNanos >= TRUST_NANOS) {
-                    doubted.add(tenure.range().partition());
+                    doubted.add(epochState.range().partition());
                     boolean readable = !range.waitsFor().equals(Optional.of(Wait.TRANSACTION));
                     waitedNanos = Math.max(waitedNanos, range.lag() > 0 && readable ? now - track.clearNanos : 0);
                 }
@@ -126,7 +126,7 @@ final class RangeProgress {
 
     /** It is known to within a second or so. */
     Duration oldestEventOf(RangeStatus range) {
-        return Duration.ofNanos(trackOf(state.tenure(range.epoch())).oldestEventNanos);
+        return Duration.ofNanos(trackOf(state.epochState(range.epoch())).oldestEventNanos);
     }
 
     /** Sees an event before it is applied. */
@@ -134,27 +134,31 @@ final class RangeProgress {
         if (event instanceof ControlEvent.Planned planned) {
             planned.moves().forEach(this::inherit);
         } else if (event instanceof ControlEvent.TermEnded ended) {
-            state.tenuresOf(ended.term()).filter(EpochState::isCurrent).forEach(tenure -> trackOf(tenure).ownersLost++);
+            state.epochStatesOf(ended.term())
+                    .filter(EpochState::isCurrent)
+                    .forEach(epochState -> trackOf(epochState).ownersLost++);
         }
     }
 
     /** Whether it is too soon after a takeover to tell a stalled range from one that is well. */
     boolean isUnproven(RangeStatus range) {
-        return state.plan().number() > 0 && !range.isStalled() && !trackOf(state.tenure(range.epoch())).seenWell;
+        return state.plan().number() > 0 && !range.isStalled() && !trackOf(state.epochState(range.epoch())).seenWell;
     }
 
     /** How many of its owners have failed since it last moved or was idle. */
     int ownersLost(RangeStatus range) {
-        return trackOf(state.tenure(range.epoch())).ownersLost;
+        return trackOf(state.epochState(range.epoch())).ownersLost;
     }
 
     /** A current range as its owner last reported it, corrected by what the controller knows. */
-    RangeStatus statusOf(EpochState tenure) {
+    RangeStatus statusOf(EpochState epochState) {
         long now = context.nanos();
-        Track track = trackOf(tenure);
-        RangeStatus told = roster.statusOf(tenure).orElseGet(() -> RangeStatus.waiting(tenure.range(), tenure.epoch()));
+        Track track = trackOf(epochState);
+        RangeStatus told = heartbeats
+                .statusOf(epochState)
+                .orElseGet(() -> RangeStatus.waiting(epochState.range(), epochState.epoch()));
         boolean begun = told.phase() != RangeStatus.Phase.WAITING;
-        boolean atWork = roster.isResponsive(tenure.owner());
+        boolean atWork = heartbeats.isResponsive(epochState.owner());
         if (begun) {
             boolean idle = atWork && told.waitsFor().isEmpty();
             if (idle || told.offset() != track.offset) {
@@ -170,14 +174,14 @@ final class RangeProgress {
                 return told;
             }
         } else {
-            closingOffset(tenure).ifPresent(offset -> track.offset = offset);
+            closingOffset(epochState).ifPresent(offset -> track.offset = offset);
         }
-        long lag = isTruncated(tenure) ? RangeStatus.UNKNOWN : lagOf(tenure, track);
+        long lag = isTruncated(epochState) ? RangeStatus.UNKNOWN : lagOf(epochState, track);
         if (lag == 0) {
             track.clearNanos = now;
             track.seenWell |= begun && atWork;
         }
-        Wait wait = atWork ? told.waitsFor().orElse(Wait.PREDECESSOR) : waitOfOrphan(tenure);
+        Wait wait = atWork ? told.waitsFor().orElse(Wait.PREDECESSOR) : waitOfOrphan(epochState);
         // A range with no owner at work answers no reads, so it is stalled even if no input waits.
         long stillNanos = now - (begun && atWork ? track.clearNanos : track.wellNanos);
         boolean stalled = state.plan().number() > 0
@@ -192,9 +196,9 @@ final class RangeProgress {
     }
 
     /** Only Kafka's own word, since the owner stopped speaking for the range, can show that nothing is waiting. */
-    private long lagOf(EpochState tenure, Track track) {
+    private long lagOf(EpochState epochState, Track track) {
         Optional<InputEnds.End> asked =
-                ends.of(tenure.range().partition()).filter(end -> end.askedNanos() > track.wellNanos);
+                ends.of(epochState.range().partition()).filter(end -> end.askedNanos() > track.wellNanos);
         long lag = Math.max(track.end, asked.map(InputEnds.End::offset).orElse(-1L)) - track.offset;
         boolean incomparable =
                 asked.filter(end -> end.offset() == RangeStatus.UNKNOWN).isPresent();
@@ -205,16 +209,16 @@ final class RangeProgress {
     }
 
     /** If so, its offset is in a part of the log that is gone. */
-    private boolean isTruncated(EpochState tenure) {
+    private boolean isTruncated(EpochState epochState) {
         JobTopology layout = state.layout();
-        int partition = tenure.range().partition();
+        int partition = epochState.range().partition();
         List<Integer> truncated =
                 layout.inputs().get(layout.stageOf(partition)).state().truncated();
         return truncated.contains(layout.locate(partition).index());
     }
 
-    private Wait waitOfOrphan(EpochState tenure) {
-        return state.findMember(tenure.owner())
+    private Wait waitOfOrphan(EpochState epochState) {
+        return state.findMember(epochState.owner())
                         .filter(member -> stuck.isStuck(member.id()))
                         .isPresent()
                 ? Wait.CALL
@@ -222,26 +226,26 @@ final class RangeProgress {
     }
 
     /** Where a range that has not begun will begin, once the control log says so. */
-    private Optional<Long> closingOffset(EpochState tenure) {
-        if (tenure.standsAlone()) {
-            return tenure.closing().map(Checkpoint::totalOffset);
+    private Optional<Long> closingOffset(EpochState epochState) {
+        if (epochState.standsAlone()) {
+            return epochState.closing().map(Checkpoint::totalOffset);
         }
-        List<Long> offsets = tenure.predecessors().stream()
-                .flatMap(epoch -> state.findTenure(epoch).flatMap(EpochState::closing).stream())
+        List<Long> offsets = epochState.predecessors().stream()
+                .flatMap(epoch -> state.findEpochState(epoch).flatMap(EpochState::closing).stream())
                 .map(Checkpoint::totalOffset)
                 .toList();
         return offsets.stream()
                 .min(Long::compare)
-                .filter(_ -> offsets.size() == tenure.predecessors().size());
+                .filter(_ -> offsets.size() == epochState.predecessors().size());
     }
 
     private void inherit(ControlEvent.Move move) {
         Track next = new Track(context.nanos());
         next.offset = Long.MAX_VALUE;
         next.seenWell = true;
-        state.currentIn(move.range()).forEach(tenure -> {
-            statusOf(tenure);
-            Track before = trackOf(tenure);
+        state.currentIn(move.range()).forEach(epochState -> {
+            statusOf(epochState);
+            Track before = trackOf(epochState);
             if (before.offset < next.offset) {
                 next.offset = before.offset;
                 next.arrivals = before.arrivals.copy();
@@ -259,7 +263,7 @@ final class RangeProgress {
         tracks.put(move.epoch(), next);
     }
 
-    private Track trackOf(EpochState tenure) {
-        return tracks.computeIfAbsent(tenure.epoch(), _ -> new Track(context.nanos()));
+    private Track trackOf(EpochState epochState) {
+        return tracks.computeIfAbsent(epochState.epoch(), _ -> new Track(context.nanos()));
     }
 }

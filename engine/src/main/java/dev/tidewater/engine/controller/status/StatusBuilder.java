@@ -55,7 +55,7 @@ public final class StatusBuilder {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final Admissions admissions;
     private final ClosingTerms closingTerms;
     private final StuckWorkers stuck;
@@ -73,7 +73,7 @@ public final class StatusBuilder {
     /** @param causes gives the problems that explain others, and so come first */
     public StatusBuilder(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             Admissions admissions,
             ClosingTerms closingTerms,
             StuckWorkers stuck,
@@ -82,7 +82,7 @@ public final class StatusBuilder {
             Supplier<FeatureStatus> features) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.admissions = admissions;
         this.closingTerms = closingTerms;
         this.stuck = stuck;
@@ -92,9 +92,9 @@ public final class StatusBuilder {
         this.plannedNanos = context.nanos();
         this.topicSettings = new SettingsWatch(context.ports(), context.topics());
         this.outputSizes = new OutputSizes(context);
-        this.progress = new PlanProgress(context, roster);
-        this.ranges = new RangeProgress(context, roster, stuck);
-        this.trends = new Trends(context, roster, ranges);
+        this.progress = new PlanProgress(context, heartbeats);
+        this.ranges = new RangeProgress(context, heartbeats, stuck);
+        this.trends = new Trends(context, heartbeats, ranges);
     }
 
     public void start() {
@@ -148,30 +148,32 @@ public final class StatusBuilder {
 
     private List<Grant.Source> ownersOf(int partition) {
         return state.currentIn(Range.whole(partition))
-                .filter(tenure -> roster.isAlive(tenure.owner()))
-                .map(tenure -> new Grant.Source(
-                        tenure.epoch(),
-                        tenure.range(),
-                        state.member(tenure.owner()).address()))
+                .filter(epochState -> heartbeats.isAlive(epochState.owner()))
+                .map(epochState -> new Grant.Source(
+                        epochState.epoch(),
+                        epochState.range(),
+                        state.member(epochState.owner()).address()))
                 .toList();
     }
 
     public JobStatus status() {
         // Whoever sees a spare counts on it for their next command, and plans use only those that have committed.
         List<JobStatus.Worker> workers = state.members().stream()
-                .filter(member -> member.role() != Role.SPARE || !roster.isUntried(member.term()))
+                .filter(member -> member.role() != Role.SPARE || !heartbeats.isUntried(member.term()))
                 .map(this::workerOf)
                 .toList();
         List<EpochState> current =
-                state.tenures().stream().filter(EpochState::isCurrent).toList();
+                state.epochStates().stream().filter(EpochState::isCurrent).toList();
         List<RangeStatus> unowned = current.stream()
-                .filter(tenure -> state.findMember(tenure.owner()).isEmpty())
+                .filter(epochState -> state.findMember(epochState.owner()).isEmpty())
                 .map(ranges::statusOf)
                 .sorted(Comparator.comparing(RangeStatus::range))
                 .toList();
-        boolean running = current.stream().allMatch(tenure -> tenure.adopted() && roster.isResponsive(tenure.owner()));
-        int moving = (int)
-                current.stream().filter(tenure -> !roster.hasLanded(tenure)).count();
+        boolean running = current.stream()
+                .allMatch(epochState -> epochState.adopted() && heartbeats.isResponsive(epochState.owner()));
+        int moving = (int) current.stream()
+                .filter(epochState -> !heartbeats.hasLanded(epochState))
+                .count();
         List<Observation.Move> moves = progress.moves();
         long bytesLanded =
                 moves.stream().mapToLong(Observation.Move::bytesLanded).sum();
@@ -180,7 +182,7 @@ public final class StatusBuilder {
         ControlEvent.Plan plan = state.plan();
         boolean finished = running
                 && moving == 0
-                && current.size() == state.tenures().size()
+                && current.size() == state.epochStates().size()
                 && count(workers, Role.LEAVING) + count(workers, Role.FAILED) == 0
                 && (active >= plan.wantedWorkers() || count(workers, Role.SPARE) == 0);
         return new JobStatus(
@@ -238,7 +240,7 @@ public final class StatusBuilder {
     }
 
     private JobStatus.Worker workerOf(Member member) {
-        List<RangeStatus> owned = state.tenuresOf(member.term())
+        List<RangeStatus> owned = state.epochStatesOf(member.term())
                 .filter(EpochState::isCurrent)
                 .map(ranges::statusOf)
                 .sorted(Comparator.comparing(RangeStatus::range))
@@ -246,10 +248,10 @@ public final class StatusBuilder {
         return new JobStatus.Worker(
                 member.admission().info(),
                 member.term(),
-                roster.isAlive(member.term()) ? member.role() : Role.FAILED,
-                roster.stanceOf(member.term()),
+                heartbeats.isAlive(member.term()) ? member.role() : Role.FAILED,
+                heartbeats.stanceOf(member.term()),
                 owned,
-                roster.reportOf(member.term()).map(Report::counters).orElse(Counters.ZERO));
+                heartbeats.reportOf(member.term()).map(Report::counters).orElse(Counters.ZERO));
     }
 
     /** Causes come first, and then what follows from them. */
@@ -345,8 +347,9 @@ public final class StatusBuilder {
             advice = "start more";
         } else if (returning > 0) {
             advice = "the rest join again when their failover has ended";
-        } else if (roster.isAnyFit()
-                && workers.stream().noneMatch(worker -> worker.role() == Role.SPARE && roster.isFit(worker.term()))) {
+        } else if (heartbeats.isAnyFit()
+                && workers.stream()
+                        .noneMatch(worker -> worker.role() == Role.SPARE && heartbeats.isFit(worker.term()))) {
             advice = "the rest are given no ranges until they can commit, and can use their store and their disk";
         } else {
             advice = workers.stream().anyMatch(this::isWarmSpare)
@@ -359,21 +362,25 @@ public final class StatusBuilder {
     }
 
     private boolean isWarmSpare(JobStatus.Worker worker) {
-        return worker.role() == Role.SPARE && roster.stanceOf(worker.term()) == Readiness.WARM;
+        return worker.role() == Role.SPARE && heartbeats.stanceOf(worker.term()) == Readiness.WARM;
     }
 
     private void addProblemsOf(JobStatus.Worker worker, List<Problem> problems) {
         String id = worker.info().id();
         Term term = worker.term();
-        if (roster.isResponsive(term) && admissions.waitingIds().contains(id)) {
+        if (heartbeats.isResponsive(term) && admissions.waitingIds().contains(id)) {
             problems.add(WorkerProblem.WORKER_ID_TAKEN.of(
                     id, "a worker called " + id + " cannot join while another has that id"));
         }
-        if (worker.role() != Role.LEAVING && roster.isAlive(term) && roster.isSilent(term) && !stuck.isStuck(id)) {
+        if (worker.role() != Role.LEAVING
+                && heartbeats.isAlive(term)
+                && heartbeats.isSilent(term)
+                && !stuck.isStuck(id)) {
             problems.add(WorkerProblem.WORKER_SILENT.of(id, id + " has gone silent"));
         }
-        roster.reportOf(term)
-                .filter(_ -> roster.isResponsive(term))
+        heartbeats
+                .reportOf(term)
+                .filter(_ -> heartbeats.isResponsive(term))
                 .ifPresent(report -> report.problems().forEach(problem -> problems.add(problem.prefixed(id + " "))));
         for (RangeStatus range : worker.ranges()) {
             range.problem()

@@ -39,7 +39,7 @@ final class Trends {
     private record Heard(Vitals vitals, long nanos) {}
 
     private final LeaderContext context;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final RangeProgress ranges;
     private final Map<Term, Heard> latest = new TreeMap<>();
     private final Histogram latency = new Histogram();
@@ -49,9 +49,9 @@ final class Trends {
     private final List<Sample> thisMinute = new ArrayList<>();
     private List<Observation.StagePace> stages = List.of();
 
-    Trends(LeaderContext context, HeartbeatTracker roster, RangeProgress ranges) {
+    Trends(LeaderContext context, HeartbeatTracker heartbeats, RangeProgress ranges) {
         this.context = context;
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.ranges = ranges;
     }
 
@@ -98,8 +98,8 @@ final class Trends {
 
     private void takeSample() {
         latest.entrySet()
-                .removeIf(heard ->
-                        context.nanos() - heard.getValue().nanos() > FRESH_NANOS || !roster.isAlive(heard.getKey()));
+                .removeIf(heard -> context.nanos() - heard.getValue().nanos() > FRESH_NANOS
+                        || !heartbeats.isAlive(heard.getKey()));
         List<Vitals> all = latest.values().stream().map(Heard::vitals).toList();
         // A second in which nobody's vitals happened to arrive is not a second with no results.
         if (all.stream().anyMatch(vitals -> vitals.eventsPerSecond() > 0)
@@ -114,7 +114,7 @@ final class Trends {
         Sample sample = new Sample(
                 context.ports().loop().wallMillis(),
                 (int) context.state().members().stream()
-                        .filter(member -> member.role() == JobStatus.Role.ACTIVE && roster.isAlive(member.term()))
+                        .filter(member -> member.role() == JobStatus.Role.ACTIVE && heartbeats.isAlive(member.term()))
                         .count(),
                 all.stream().mapToLong(Vitals::eventsPerSecond).sum(),
                 all.stream().mapToLong(Vitals::movedBytesPerSecond).sum(),

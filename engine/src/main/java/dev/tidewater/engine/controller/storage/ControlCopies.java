@@ -154,7 +154,7 @@ public final class ControlCopies {
         if (!outOfDate
                 || state.storeMarker().isEmpty()
                 || state.savingUnderWay().isPresent()
-                || !state.tenures().stream().allMatch(EpochState::standsAlone)) {
+                || !state.epochStates().stream().allMatch(EpochState::standsAlone)) {
             start();
             return;
         }

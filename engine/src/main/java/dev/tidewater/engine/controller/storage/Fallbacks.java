@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Logs each open epoch's latest checkpoint that needs no journal. The collector spares its runs. */
 public final class Fallbacks {
     /** A restatement of the control log holds them all, in one record, so a larger job has them for only some of its ranges. */
-    private static final int MOST_RANGES = 2_048;
+    private static final int MAX_RANGES = 2_048;
 
     private Fallbacks() {}
 
@@ -35,7 +35,7 @@ public final class Fallbacks {
             if (state.isOpen(offered.epoch())
                     && runsOf(offered).allMatch(kept::contains)
                     && logged.map(it -> !it.equals(offered))
-                            .orElse(state.fallbacks().size() < MOST_RANGES)) {
+                            .orElse(state.fallbacks().size() < MAX_RANGES)) {
                 context.decisions().decide(new ControlEvent.FallbackMoved(offered));
             }
         }
@@ -49,30 +49,33 @@ public final class Fallbacks {
      */
     public static void handOn(LeaderContext context, Checkpoint first) {
         ControlState state = context.state();
-        EpochState tenure = state.tenure(first.epoch());
-        if (!tenure.standsAlone() && state.fallbacks().size() < MOST_RANGES) {
-            find(state, tenure, _ -> true)
+        EpochState epochState = state.epochState(first.epoch());
+        if (!epochState.standsAlone() && state.fallbacks().size() < MAX_RANGES) {
+            find(state, epochState, _ -> true)
                     .ifPresent(it -> context.decisions().decide(new ControlEvent.FallbackMoved(it)));
         }
     }
 
     /** @param goesBack whether a predecessor that is open in the log goes back too. Any other may yet close further on */
-    public static Optional<Checkpoint> find(ControlState state, EpochState tenure, Predicate<EpochState> goesBack) {
-        return tenure.closing()
+    public static Optional<Checkpoint> find(ControlState state, EpochState epochState, Predicate<EpochState> goesBack) {
+        return epochState
+                .closing()
                 .filter(closing -> closing.spans().isEmpty())
-                .or(() -> state.fallbackOf(tenure.epoch()))
-                .or(() -> tenure.standsAlone() ? Optional.empty() : inherit(state, tenure, goesBack));
+                .or(() -> state.fallbackOf(epochState.epoch()))
+                .or(() -> epochState.standsAlone() ? Optional.empty() : inherit(state, epochState, goesBack));
     }
 
-    private static Optional<Checkpoint> inherit(ControlState state, EpochState tenure, Predicate<EpochState> goesBack) {
-        List<Checkpoint> earlier = tenure.predecessors().stream()
-                .flatMap(epoch -> state.findTenure(epoch).stream())
-                .filter(before -> (before.isClosed() || goesBack.test(before)) && isPlainMove(state, before, tenure))
+    private static Optional<Checkpoint> inherit(
+            ControlState state, EpochState epochState, Predicate<EpochState> goesBack) {
+        List<Checkpoint> earlier = epochState.predecessors().stream()
+                .flatMap(epoch -> state.findEpochState(epoch).stream())
+                .filter(before ->
+                        (before.isClosed() || goesBack.test(before)) && isPlainMove(state, before, epochState))
                 .flatMap(before -> find(state, before, goesBack).stream())
                 .toList();
-        return earlier.isEmpty() || earlier.size() < tenure.predecessors().size()
+        return earlier.isEmpty() || earlier.size() < epochState.predecessors().size()
                 ? Optional.empty()
-                : Optional.of(state.layout().startOf(tenure.epoch(), tenure.range(), earlier));
+                : Optional.of(state.layout().startOf(epochState.epoch(), epochState.range(), earlier));
     }
 
     /** Across a change of the graph, a reset or a growth, the events since the fallback would not be processed as they were. */

@@ -41,7 +41,7 @@ public final class JournalWatch {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final String topic;
     private Optional<Result<Log.TopicInfo>> lastAnswer = Optional.empty();
 
@@ -51,10 +51,10 @@ public final class JournalWatch {
     /** Where each partition that is in use was last seen to start. */
     private final Map<Partition, Long> starts = new HashMap<>();
 
-    public JournalWatch(LeaderContext context, HeartbeatTracker roster) {
+    public JournalWatch(LeaderContext context, HeartbeatTracker heartbeats) {
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.topic = context.topics().journal();
     }
 
@@ -93,16 +93,17 @@ public final class JournalWatch {
 
     public List<Member> lostOwners() {
         return state.members().stream()
-                .filter(member -> !roster.isResponsive(member.term())
-                        && state.tenuresOf(member.term()).anyMatch(tenure -> !tenure.isClosed()))
+                .filter(member -> !heartbeats.isResponsive(member.term())
+                        && state.epochStatesOf(member.term()).anyMatch(epochState -> !epochState.isClosed()))
                 .toList();
     }
 
     /** The ranges whose last owner has stopped, and whose latest state no worker has taken up from the journal. */
     public List<EpochState> leftInTheJournal() {
-        return state.tenures().stream()
-                .filter(tenure ->
-                        tenure.isCurrent() && state.needsTheJournal(tenure) && !roster.isResponsive(tenure.owner()))
+        return state.epochStates().stream()
+                .filter(epochState -> epochState.isCurrent()
+                        && state.needsTheJournal(epochState)
+                        && !heartbeats.isResponsive(epochState.owner()))
                 .toList();
     }
 
@@ -110,7 +111,7 @@ public final class JournalWatch {
     public Optional<String> describeLeftInTheJournal() {
         return leftInTheJournal().stream()
                 .findFirst()
-                .map(tenure -> "latest state of range " + tenure.range()
+                .map(epochState -> "latest state of range " + epochState.range()
                         + " was only in the lost journal, since its worker had stopped. To go on, " + GO_BACK);
     }
 
@@ -207,7 +208,7 @@ public final class JournalWatch {
         Consumer<Checkpoint> note = root -> root.spans()
                 .forEach(span -> needs.merge(context.journal(span.journal()), span.seekOffset(), Math::min));
         for (Member member : state.members()) {
-            Optional<Report> report = roster.reportOf(member.term());
+            Optional<Report> report = heartbeats.reportOf(member.term());
             long recovery = report.map(Report::recoveryPoint)
                     .orElse(member.recoveryPoint())
                     .seekOffset();
@@ -217,9 +218,11 @@ public final class JournalWatch {
                     .filter(root -> state.isOpen(root.epoch()))
                     .forEach(note);
         }
-        state.tenures()
-                .forEach(tenure ->
-                        tenure.closing().filter(_ -> state.isBuiltOn(tenure)).ifPresent(note));
+        state.epochStates()
+                .forEach(epochState -> epochState
+                        .closing()
+                        .filter(_ -> state.isBuiltOn(epochState))
+                        .ifPresent(note));
         return needs;
     }
 }

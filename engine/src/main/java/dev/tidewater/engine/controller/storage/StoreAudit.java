@@ -55,7 +55,7 @@ public final class StoreAudit {
 
     private final LeaderContext context;
     private final ControlState state;
-    private final HeartbeatTracker roster;
+    private final HeartbeatTracker heartbeats;
     private final StoreGuard guard;
     private final Markers markers;
     private final ControlCopies copies;
@@ -74,7 +74,7 @@ public final class StoreAudit {
     /** @param onSavepointLoss is told of a lost run that a savepoint has yet to copy, and that no range has any more */
     public StoreAudit(
             LeaderContext context,
-            HeartbeatTracker roster,
+            HeartbeatTracker heartbeats,
             StoreGuard guard,
             Markers markers,
             ControlCopies copies,
@@ -82,7 +82,7 @@ public final class StoreAudit {
         this.onSavepointLoss = onSavepointLoss;
         this.context = context;
         this.state = context.state();
-        this.roster = roster;
+        this.heartbeats = heartbeats;
         this.guard = guard;
         this.markers = markers;
         this.copies = copies;
@@ -207,8 +207,8 @@ public final class StoreAudit {
     /** Nobody reads the runs of a range that is between owners, and its last owner may just have been restarted. */
     private ScrubStatus scrubStatus() {
         List<Report> reports = state.members().stream()
-                .filter(member -> roster.isAlive(member.term()))
-                .flatMap(member -> roster.reportOf(member.term()).stream())
+                .filter(member -> heartbeats.isAlive(member.term()))
+                .flatMap(member -> heartbeats.reportOf(member.term()).stream())
                 .toList();
         Set<Epoch> watched = reports.stream()
                 .filter(report -> !report.scrub().orElse(ScrubStatus.CLEAN).unread())
@@ -220,15 +220,17 @@ public final class StoreAudit {
                         .flatMap(report -> report.scrub().orElse(ScrubStatus.CLEAN).damage().stream())
                         .limit(MAX_RUNS_PER_NOTICE)
                         .toList(),
-                state.tenures().stream().anyMatch(tenure -> tenure.isCurrent() && !watched.contains(tenure.epoch())));
+                state.epochStates().stream()
+                        .anyMatch(epochState -> epochState.isCurrent() && !watched.contains(epochState.epoch())));
     }
 
     /** Workers that say the same share one line, whose subject is the first of them. */
     private List<Problem> problemsOfWorkers() {
         Map<String, List<Problem>> byText = new TreeMap<>();
         for (Member member : state.members()) {
-            roster.reportOf(member.term())
-                    .filter(_ -> roster.isAlive(member.term()))
+            heartbeats
+                    .reportOf(member.term())
+                    .filter(_ -> heartbeats.isAlive(member.term()))
                     .flatMap(report -> report.store().problemOf(member.id()))
                     .ifPresent(problem -> byText.computeIfAbsent(problem.text(), _ -> new ArrayList<>())
                             .add(problem));
@@ -245,7 +247,7 @@ public final class StoreAudit {
 
     private Optional<Problem> describeDamage() {
         return state.members().stream()
-                .flatMap(member -> roster.reportOf(member.term()).flatMap(Report::scrub).stream())
+                .flatMap(member -> heartbeats.reportOf(member.term()).flatMap(Report::scrub).stream())
                 .flatMap(scrub -> scrub.damage().stream())
                 .findFirst()
                 .map(first -> StoreProblem.STORE_FILE_DAMAGED.of(
@@ -259,8 +261,9 @@ public final class StoreAudit {
 
     private Optional<Problem> describeDispute() {
         return state.members().stream()
-                .filter(member -> !guard.isShared() && roster.isAlive(member.term()))
-                .filter(member -> roster.reportOf(member.term())
+                .filter(member -> !guard.isShared() && heartbeats.isAlive(member.term()))
+                .filter(member -> heartbeats
+                        .reportOf(member.term())
                         .filter(report -> report.store().disputes())
                         .isPresent())
                 .findFirst()
@@ -347,14 +350,14 @@ public final class StoreAudit {
         Collections.shuffle(order, context.ports().random());
         List<Range> own = found.isEmpty()
                 ? List.of()
-                : state.tenuresOf(member.term()).map(EpochState::range).toList();
+                : state.epochStatesOf(member.term()).map(EpochState::range).toList();
         order.sort(Comparator.comparing(loss -> own.stream().noneMatch(loss.range()::overlaps)));
         List<SstFile> runs = order.stream()
                 .map(Loss::run)
                 .distinct()
                 .limit(MAX_RUNS_PER_NOTICE)
                 .toList();
-        List<Epoch> epochs = roster.reportOf(member.term()).stream()
+        List<Epoch> epochs = heartbeats.reportOf(member.term()).stream()
                 .flatMap(report -> report.restatement().checkpoints().stream())
                 .map(Checkpoint::epoch)
                 .toList();

@@ -25,13 +25,14 @@ public final class Preloads {
     private Preloads() {}
 
     /** The ranges of a stage that are not known to have committed all of their files. */
-    public static Stream<EpochState> readersOf(int stage, ControlState state, HeartbeatTracker roster) {
+    public static Stream<EpochState> readersOf(int stage, ControlState state, HeartbeatTracker heartbeats) {
         JobTopology topology = state.layout();
         return topology.partitionsOf(stage)
                 .filter(partition -> topology.preloadOf(partition).isPresent())
                 .boxed()
                 .flatMap(partition -> state.currentIn(Range.whole(partition)))
-                .filter(tenure -> roster.statusOf(tenure)
+                .filter(epochState -> heartbeats
+                        .statusOf(epochState)
                         .filter(status -> status.phase() != RangeStatus.Phase.WAITING && status.offset() >= 0)
                         .isEmpty());
     }

@@ -18,7 +18,7 @@ final class BatchSizer {
     private static final int MAX_TIGHT_BYTES = 128 << 10;
 
     private static final long SLOW_ANSWER_NANOS = Duration.ofMillis(500).toNanos();
-    private static final int MOST_MEASUREMENTS = 5;
+    private static final int MAX_MEASUREMENTS = 5;
 
     /** A guess aims below the limit, since it is no use if it is over. */
     private static final double AIMED_SHARE = 0.99;
@@ -69,7 +69,7 @@ final class BatchSizer {
     private Batch fillTightly(Batch plain, int limit, long ceiling) {
         Batch best = plain;
         Batch guess = plain;
-        for (int left = MOST_MEASUREMENTS; left > 0; left--) {
+        for (int left = MAX_MEASUREMENTS; left > 0; left--) {
             int bytes = tightBytes.applyAsInt(guess);
             if (bytes <= limit) {
                 best = guess;

@@ -28,9 +28,9 @@ import java.util.stream.Collectors;
  */
 public final class DuplicateMonitor {
     /** So many copies take about 300 KB, and under 1.5 MB with the longest topic names. */
-    public static final int MOST_PER_RECORD = 4_096;
+    public static final int MAX_PER_RECORD = 4_096;
 
-    private static final int MOST_AT_ONCE = 256;
+    private static final int MAX_AT_ONCE = 256;
 
     /** For a topic that is gone, or does not tell its limit. */
     private static final Duration LONGEST_WATCH = Duration.ofDays(1);
@@ -157,7 +157,7 @@ public final class DuplicateMonitor {
                                 safeEnd.ifPresent(end -> each.clearThrough = end);
                                 if ((safeEnd.isPresent() && isLastLook) || ageNanos > LONGEST_WATCH.toNanos()) {
                                     expired.add(each.copy);
-                                } else if (safeEnd.isEmpty() && !each.busy && looking < MOST_AT_ONCE) {
+                                } else if (safeEnd.isEmpty() && !each.busy && looking < MAX_AT_ONCE) {
                                     lookCloser(each, isLastLook);
                                 }
                             }

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
  */
 public final class ExcessSearches {
     /** The last partition to get its turn may add one for each term. */
-    private static final int MOST_AT_ONCE = 1_024;
+    private static final int MAX_AT_ONCE = 1_024;
 
     private record Search(
             Partition partition,
@@ -73,7 +73,7 @@ public final class ExcessSearches {
     }
 
     private void startSome() {
-        while (running < MOST_AT_ONCE && !waiting.isEmpty()) {
+        while (running < MAX_AT_ONCE && !waiting.isEmpty()) {
             waiting.pollFirstEntry().getValue().forEach(this::start);
         }
     }

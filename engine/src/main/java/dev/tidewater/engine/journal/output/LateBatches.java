@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  */
 final class LateBatches {
     /** A batch may leave on evidence that is about to lapse, wait in the Kafka client, and then spend ten seconds on its way. */
-    private static final Duration LEAST_WAIT = Duration.ofNanos(
+    private static final Duration MIN_WAIT = Duration.ofNanos(
                     AbsenceProofLifetime.USUAL_NANOS + Log.MAX_PUBLISH_WAIT_NANOS)
             .plusSeconds(10);
 
@@ -65,7 +65,7 @@ final class LateBatches {
 
     static Duration wholeWait(long topicsLimitMillis) {
         long limitMillis = Math.min(topicsLimitMillis, FOR_EVER.toMillis());
-        return Duration.ofMillis(Math.max(LEAST_WAIT.toMillis(), Stamps.mostLeadMillis(limitMillis) + limitMillis));
+        return Duration.ofMillis(Math.max(MIN_WAIT.toMillis(), Stamps.mostLeadMillis(limitMillis) + limitMillis));
     }
 
     private long leftNanos(OptionalLong sinceNanos, long nanos) {

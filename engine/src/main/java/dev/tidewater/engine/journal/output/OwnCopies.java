@@ -36,7 +36,7 @@ public final class OwnCopies implements DuplicateMonitor.Holder {
     /** Its restatements hold them all. */
     @Override
     public boolean isCrowded() {
-        return held.size() > DuplicateMonitor.MOST_PER_RECORD;
+        return held.size() > DuplicateMonitor.MAX_PER_RECORD;
     }
 
     @Override

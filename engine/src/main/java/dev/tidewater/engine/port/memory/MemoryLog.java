@@ -40,7 +40,7 @@ public class MemoryLog implements Log {
 
     private record Entry(byte @Nullable [] key, byte @Nullable [] value, byte[] headers, long timestampMillis) {}
 
-    private static final class Shelf {
+    private static final class PartitionLog {
         final List<Entry> entries = new ArrayList<>();
         final Map<Long, Integer> lastSequences = new HashMap<>();
         final Set<Runnable> waitingReads = new LinkedHashSet<>();
@@ -54,7 +54,7 @@ public class MemoryLog implements Log {
     private final Loop loop;
     private final int partitionsOfNewTopics;
     private final Map<String, Integer> partitionCounts = new HashMap<>();
-    private final Map<Partition, Shelf> shelves = new HashMap<>();
+    private final Map<Partition, PartitionLog> partitionLogs = new HashMap<>();
     private final Predicate<String> keepsPublished;
     private long nextProducerId;
 
@@ -75,12 +75,12 @@ public class MemoryLog implements Log {
     }
 
     public long add(Partition partition, OutputRecords.Entry record, long timestampMillis) {
-        Shelf shelf = shelf(partition);
+        PartitionLog partitionLog = partitionLog(partition);
         byte[] headers = OutputRecords.encodeHeaders(record.headers());
-        shelf.entries.add(new Entry(record.key(), record.value(), headers, timestampMillis));
-        shelf.waitingReads.forEach(read -> loop.schedule(0, read));
-        shelf.waitingReads.clear();
-        return shelf.end() - 1;
+        partitionLog.entries.add(new Entry(record.key(), record.value(), headers, timestampMillis));
+        partitionLog.waitingReads.forEach(read -> loop.schedule(0, read));
+        partitionLog.waitingReads.clear();
+        return partitionLog.end() - 1;
     }
 
     @Override
@@ -100,21 +100,21 @@ public class MemoryLog implements Log {
 
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
-        Shelf shelf = shelf(partition);
+        PartitionLog partitionLog = partitionLog(partition);
         if (isPastTheEnd(partition, offset, then)) {
             return;
         }
         Runnable read = () -> then.accept(
-                offset < shelf.start
-                        ? Result.failed(Result.Fault.TRIMMED, partition + " starts at " + shelf.start)
-                        : Result.ok(recordsOf(shelf, offset, maxBytes)));
-        if (offset < shelf.end()) {
+                offset < partitionLog.start
+                        ? Result.failed(Result.Fault.TRIMMED, partition + " starts at " + partitionLog.start)
+                        : Result.ok(recordsOf(partitionLog, offset, maxBytes)));
+        if (offset < partitionLog.end()) {
             loop.schedule(0, read);
             return;
         }
-        shelf.waitingReads.add(read);
+        partitionLog.waitingReads.add(read);
         loop.schedule(LONGEST_WAIT, () -> {
-            if (shelf.waitingReads.remove(read)) {
+            if (partitionLog.waitingReads.remove(read)) {
                 read.run();
             }
         });
@@ -122,18 +122,21 @@ public class MemoryLog implements Log {
 
     @Override
     public void extent(Partition partition, Consumer<Result<Extent>> then) {
-        answer(then, new Extent(shelf(partition).start, shelf(partition).end()));
+        answer(
+                then,
+                new Extent(
+                        partitionLog(partition).start, partitionLog(partition).end()));
     }
 
     @Override
     public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
-        Shelf shelf = shelf(partition);
+        PartitionLog partitionLog = partitionLog(partition);
         if (isPastTheEnd(partition, offset, then)) {
             return;
         }
-        int count = Math.clamp(offset - shelf.start, 0, shelf.entries.size());
-        shelf.entries.subList(0, count).clear();
-        shelf.start += count;
+        int count = Math.clamp(offset - partitionLog.start, 0, partitionLog.entries.size());
+        partitionLog.entries.subList(0, count).clear();
+        partitionLog.start += count;
         answer(then, Result.Done.DONE);
     }
 
@@ -178,7 +181,7 @@ public class MemoryLog implements Log {
             Compression compression,
             long stampMillis,
             Consumer<Result<Position>> then) {
-        shelf(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
+        partitionLog(partition).lastSequences.put(producerId, (firstSequence + count - 1) & Integer.MAX_VALUE);
         if (keepsPublished.test(partition.topic())) {
             ByteReader in = new ByteReader(records);
             for (int i = 0; i < count; i++) {
@@ -195,7 +198,7 @@ public class MemoryLog implements Log {
     @Override
     public void traceProducer(
             Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
-        Integer last = shelf(partition).lastSequences.get(producerId);
+        Integer last = partitionLog(partition).lastSequences.get(producerId);
         Position end = endOf(partition);
         answer(
                 then,
@@ -264,7 +267,7 @@ public class MemoryLog implements Log {
     /** It has no followers to wait for. */
     @Override
     public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
-        answer(then, shelf(partition).end());
+        answer(then, partitionLog(partition).end());
     }
 
     @Override
@@ -377,12 +380,12 @@ public class MemoryLog implements Log {
     }
 
     private Position endOf(Partition partition) {
-        return new Position(TopicId.UNKNOWN, shelf(partition).end(), 0);
+        return new Position(TopicId.UNKNOWN, partitionLog(partition).end(), 0);
     }
 
     /** If so, this answers the call. */
     private <T> boolean isPastTheEnd(Partition partition, long offset, Consumer<Result<T>> then) {
-        boolean past = offset > shelf(partition).end();
+        boolean past = offset > partitionLog(partition).end();
         if (past) {
             loop.schedule(
                     0, () -> then.accept(Result.failed(Result.Fault.REFUSED, partition + " ends before " + offset)));
@@ -390,16 +393,17 @@ public class MemoryLog implements Log {
         return past;
     }
 
-    private Shelf shelf(Partition partition) {
-        return shelves.computeIfAbsent(partition, it -> new Shelf());
+    private PartitionLog partitionLog(Partition partition) {
+        return partitionLogs.computeIfAbsent(partition, it -> new PartitionLog());
     }
 
     private <T> void answer(Consumer<Result<T>> then, T value) {
         loop.schedule(0, () -> then.accept(Result.ok(value)));
     }
 
-    private Records recordsOf(Shelf shelf, long offset, int maxBytes) {
-        List<Entry> entries = shelf.entries.subList((int) (offset - shelf.start), shelf.entries.size());
+    private Records recordsOf(PartitionLog partitionLog, long offset, int maxBytes) {
+        List<Entry> entries =
+                partitionLog.entries.subList((int) (offset - partitionLog.start), partitionLog.entries.size());
         int most = entries.size();
         long[] offsets = new long[most];
         long[] timestamps = new long[most];
@@ -433,7 +437,7 @@ public class MemoryLog implements Log {
                 valueStarts,
                 valueLengths,
                 offset + count,
-                shelf.end(),
+                partitionLog.end(),
                 Records.NO_EPOCH,
                 List.of(),
                 0,

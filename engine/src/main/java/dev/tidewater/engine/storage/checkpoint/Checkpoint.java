@@ -50,7 +50,7 @@ public record Checkpoint(
         @Field(380) List<AddedSource> added,
         @Field(300) Optional<BroadcastPast> broadcastPast) {
     /** As many as can stand at once. */
-    private static final int MOST_SKIPPED_TIMERS = 256;
+    private static final int MAX_SKIPPED_TIMERS = 256;
 
     /** At offsets that nobody has read up to. */
     public Checkpoint(
@@ -321,7 +321,7 @@ public record Checkpoint(
         List<Long> all = Stream.concat(skippedTimers.stream(), nonces.stream())
                 .distinct()
                 .toList();
-        List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MOST_SKIPPED_TIMERS), all.size()));
+        List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MAX_SKIPPED_TIMERS), all.size()));
         return new Checkpoint(
                 epoch, range, source, layers, spans, latest, notes, wayBack, requestMillis, added, broadcastPast);
     }

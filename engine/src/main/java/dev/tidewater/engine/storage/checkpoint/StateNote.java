@@ -20,7 +20,7 @@ public record StateNote(
         @Field(2) String layout,
         @Field(3) String build) {
     /** Notes are in every checkpoint. */
-    private static final int MOST_BYTES_IN_A_RANGE = 4 << 10;
+    private static final int MAX_BYTES_IN_A_RANGE = 4 << 10;
 
     private static final int FRAMING_BYTES = 12;
     private static final String SEVERAL_BUILDS = "several";
@@ -38,7 +38,7 @@ public record StateNote(
     public static List<StateNote> union(List<StateNote> older, List<StateNote> newer) {
         Map<List<String>, StateNote> kept = new LinkedHashMap<>();
         List<StateNote> rest = new ArrayList<>();
-        int room = MOST_BYTES_IN_A_RANGE;
+        int room = MAX_BYTES_IN_A_RANGE;
         for (StateNote note : Stream.concat(older.stream(), newer.stream()).toList()) {
             List<String> key = List.of(note.state, note.layout);
             if (kept.containsKey(key)) {

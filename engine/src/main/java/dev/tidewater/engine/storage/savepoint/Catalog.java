@@ -62,7 +62,7 @@ public final class Catalog {
     private static final String CLAIM = ".claim";
     private static final String HEIR = ".heir";
     private static final Pattern DAMAGE = Pattern.compile("(.+)\\.p(\\d{1,18})\\.n(\\d{1,9})\\.damaged");
-    private static final int MOST_MANIFEST_BYTES = 256 << 20;
+    private static final int MAX_MANIFEST_BYTES = 256 << 20;
 
     private final ObjectStore store;
 
@@ -409,7 +409,7 @@ public final class Catalog {
         }
         int length = new ByteReader(store.read(name, 0, Integer.BYTES)).readInt();
         long bodyBytes = objectBytes - Integer.BYTES;
-        if (length <= 0 || length > Math.min(bodyBytes, MOST_MANIFEST_BYTES)) {
+        if (length <= 0 || length > Math.min(bodyBytes, MAX_MANIFEST_BYTES)) {
             throw new MalformedException("its manifest claims to have " + length + " bytes, and has " + bodyBytes);
         }
         return Savepoint.FORMAT.decode(store.read(name, Integer.BYTES, length));

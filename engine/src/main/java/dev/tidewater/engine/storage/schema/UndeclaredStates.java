@@ -25,9 +25,9 @@ public final class UndeclaredStates {
     private static final WireFormat<JobSchema> FORMAT = new WireFormat<>(JobSchema.class, 1);
 
     /** A range of an earlier release that has noted this many may have more. */
-    private static final int MOST_NOTED_EARLIER = 32;
+    private static final int MAX_NOTED_EARLIER = 32;
 
-    private static final int MOST_LAYOUT_BYTES = 600;
+    private static final int MAX_LAYOUT_BYTES = 600;
 
     /** Begins a layout that was too long, and of which only a hash is kept. */
     private static final String HASH = "#";
@@ -87,7 +87,7 @@ public final class UndeclaredStates {
             this.othersKeptMore = inherited.stream()
                     .anyMatch(note -> note.isForTheRest() && !note.build().equals(code.build()));
             this.mayHaveUnnoted = mayLackNotes
-                    || (noted.size() >= MOST_NOTED_EARLIER
+                    || (noted.size() >= MAX_NOTED_EARLIER
                             && inherited.stream().anyMatch(note -> !note.build().equals(code.build())));
             if (othersKeptMore && !isVouchedForAll()) {
                 passed.clear();
@@ -212,7 +212,7 @@ public final class UndeclaredStates {
         byte[] bytes = FORMAT.encode(schema);
         return new Used(
                 schema,
-                bytes.length <= MOST_LAYOUT_BYTES
+                bytes.length <= MAX_LAYOUT_BYTES
                         ? Base64.getEncoder().encodeToString(bytes)
                         : HASH + Long.toHexString(Hashing.xxh3_64().hashBytesToLong(bytes)));
     }

@@ -17,7 +17,7 @@ import net.jpountz.lz4.LZ4Factory;
 final class BlockFormat {
     private static final int PLAIN = 1;
     private static final int LZ4 = 2;
-    private static final int MOST_LZ4_RATIO = 255;
+    private static final int MAX_LZ4_RATIO = 255;
 
     /** Native where that can be loaded, and otherwise Java. Both check their bounds, and each reads what the other wrote. */
     private static final LZ4Factory CODEC = LZ4Factory.fastestInstance();
@@ -74,7 +74,7 @@ final class BlockFormat {
 
     private static Block decompress(ByteReader in, long position) {
         int length = in.readVarInt();
-        if (length > (long) in.remaining() * MOST_LZ4_RATIO) {
+        if (length > (long) in.remaining() * MAX_LZ4_RATIO) {
             throw new MalformedException("the block at " + position + " cannot hold " + length + " bytes");
         }
         byte[] content = new byte[length];

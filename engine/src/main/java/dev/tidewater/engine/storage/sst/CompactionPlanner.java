@@ -19,7 +19,7 @@ public final class CompactionPlanner {
     /** The policy looks at so many files' worth at a time, which keeps its work linear in the size of the range. */
     private static final int FILES_PER_COLUMN = 4;
 
-    private static final int MOST_FILES_IF_SMALL = 8;
+    private static final int MAX_FILES_IF_SMALL = 8;
 
     private final List<SstView> layers;
     private final Predicate<SstView> mayRewrite;
@@ -78,7 +78,7 @@ public final class CompactionPlanner {
 
     /** Splits and joins leave small files side by side, where they add no depth. This is the cheapest merge into one file that removes the excess. */
     private Optional<List<SstView>> mergeOfFragments() {
-        for (int count = Math.min(layers.size() - MOST_FILES_IF_SMALL + 1, MOST_FILES_IF_SMALL); count > 1; count--) {
+        for (int count = Math.min(layers.size() - MAX_FILES_IF_SMALL + 1, MAX_FILES_IF_SMALL); count > 1; count--) {
             int inputs = count;
             Optional<List<SstView>> cheapest = IntStream.rangeClosed(0, layers.size() - inputs)
                     .mapToObj(from -> layers.subList(from, from + inputs))

@@ -27,7 +27,7 @@ public enum CompactionPolicy {
     public record Choice(int from, int until) {}
 
     /** Each input takes a read buffer. */
-    private static final int MOST_INPUTS = 32;
+    private static final int MAX_INPUTS = 32;
 
     private final int mostDepth;
     private final double goodFanIn;
@@ -49,7 +49,7 @@ public enum CompactionPolicy {
         int purged = this == DEEP ? startOfPurged(newestFirst) : 0;
         for (int from = 0; from < newestFirst.size(); from++) {
             Candidate candidate = new Candidate();
-            int end = Math.min(from < purged ? purged : newestFirst.size(), from + MOST_INPUTS);
+            int end = Math.min(from < purged ? purged : newestFirst.size(), from + MAX_INPUTS);
             for (int last = from; last < end && mayMerge.test(newestFirst.get(last)); last++) {
                 double fanIn = candidate.add(newestFirst.get(last));
                 double score = forced ? fanIn / StrictMath.pow(candidate.totalBytes, sizePenalty) : fanIn;
@@ -79,11 +79,11 @@ public enum CompactionPolicy {
 
     /** A merge that takes in one layer after another. */
     private static final class Candidate {
-        private final Slice[] slices = new Slice[MOST_INPUTS];
-        private final double[] bytes = new double[MOST_INPUTS];
+        private final Slice[] slices = new Slice[MAX_INPUTS];
+        private final double[] bytes = new double[MAX_INPUTS];
 
         /** For each input, the bytes that all inputs have within its slice. */
-        private final double[] mergedBytes = new double[MOST_INPUTS];
+        private final double[] mergedBytes = new double[MAX_INPUTS];
 
         private int count;
         private double totalBytes;

@@ -26,7 +26,7 @@ public final class DraftDisk implements Disk {
 
     private record Piece(long position, int length, long checksum) {}
 
-    private static final int MOST_OPEN_PIECES = 8;
+    private static final int MAX_OPEN_PIECES = 8;
 
     private final Disk disk;
     private final Pace pace;
@@ -145,7 +145,7 @@ public final class DraftDisk implements Disk {
                 bytes = verified(name, piece);
             }
             open.putLast(piece, bytes);
-            if (open.size() > MOST_OPEN_PIECES) {
+            if (open.size() > MAX_OPEN_PIECES) {
                 open.pollFirstEntry();
             }
             return bytes;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one layer's cells for a lookup. It gives all that the query asks for, and any that follow in the same block. */
 final class KeyScan extends CellSource {
-    private static final int MOST_READ_BYTES = 1 << 20;
+    private static final int MAX_READ_BYTES = 1 << 20;
 
     private final SstReader reader;
     private final Lookup lookup;
@@ -28,7 +28,7 @@ final class KeyScan extends CellSource {
         this.age = age;
         this.lookup = lookup;
         this.root = reader.root();
-        this.readBytes = Math.clamp(lookup.query().wantedBytes(), 1, MOST_READ_BYTES);
+        this.readBytes = Math.clamp(lookup.query().wantedBytes(), 1, MAX_READ_BYTES);
         this.segmentsLeft = find(root.segments());
     }
 
@@ -75,7 +75,7 @@ final class KeyScan extends CellSource {
                 fetched.addAll(reader.blocks(blocks, blocksLeft, readBytes));
                 blocksLeft = blocksLeft.skip(fetched.size());
                 // Needing more means deletions or overwritten cells, and there may be many.
-                readBytes = Math.min(readBytes * 4, MOST_READ_BYTES);
+                readBytes = Math.min(readBytes * 4, MAX_READ_BYTES);
             } else if (!segmentsLeft.isEmpty()) {
                 enter(reader.index(root, segmentsLeft.from()));
                 segmentsLeft = segmentsLeft.skip(1);

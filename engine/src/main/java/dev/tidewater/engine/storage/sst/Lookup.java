@@ -20,7 +20,7 @@ import java.util.List;
  */
 record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] limit, boolean hasAllLayers) {
     /** Deletions do not count towards a page's size, so something else has to bound the work. */
-    private static final int MOST_DELETIONS = 1 << 20;
+    private static final int MAX_DELETIONS = 1 << 20;
 
     private static final int SHORT_PAGE_BYTES = 512;
 
@@ -135,7 +135,7 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             if (cell.compareTo(end) >= 0) {
                 break;
             } else if (cell.isDeletion() && (beforeUntil || query.aheadBytes() > 0)) {
-                if (++deletions > MOST_DELETIONS && query.wantedBytes() < Integer.MAX_VALUE) {
+                if (++deletions > MAX_DELETIONS && query.wantedBytes() < Integer.MAX_VALUE) {
                     break;
                 }
             } else if (query.wants(beforeUntil, cells.size())) {

@@ -17,7 +17,7 @@ import java.util.List;
  * @param states in order, and not overlapping
  */
 record NameBounds(List<Bounds> states) {
-    private static final int MOST_STATES = 32;
+    private static final int MAX_STATES = 32;
 
     record Bounds(byte[] first, byte[] last) {
         /** Slightly wider ones in place of long names, since every read needs the root in memory. */
@@ -40,7 +40,7 @@ record NameBounds(List<Bounds> states) {
     static NameBounds decode(ByteReader in) {
         List<Bounds> states = new ArrayList<>();
         int count = in.readVarInt();
-        if (count > MOST_STATES) {
+        if (count > MAX_STATES) {
             throw new MalformedException("it lists the bounds of " + count + " states");
         }
         for (int i = 0; i < count; i++) {
@@ -85,7 +85,7 @@ record NameBounds(List<Bounds> states) {
                     return;
                 }
             }
-            tooMany |= states.size() == MOST_STATES;
+            tooMany |= states.size() == MAX_STATES;
             if (!tooMany) {
                 states.add(new Bounds(Arrays.copyOf(name, length), Arrays.copyOf(name, length)));
             }
@@ -93,7 +93,7 @@ record NameBounds(List<Bounds> states) {
 
         void writeTo(ByteWriter out) {
             List<Bounds> union = union();
-            List<Bounds> listed = tooMany || union.size() > MOST_STATES ? List.of() : union;
+            List<Bounds> listed = tooMany || union.size() > MAX_STATES ? List.of() : union;
             out.writeVarLong(listed.size());
             listed.forEach(state -> out.writeSized(state.first()).writeSized(state.last()));
         }

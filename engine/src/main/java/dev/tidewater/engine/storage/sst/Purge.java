@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 public record Purge(List<SstView> above, List<SstView> inputs, boolean ofEveryDeletion) {
     /** A range is purged when this share of its bytes is dead, so its files take about 1.3 times its live state at most. */
-    public static final double MOST_DEAD_SHARE = 0.22;
+    public static final double MAX_DEAD_SHARE = 0.22;
 
     /** A layer that has less than this part of the dead bytes would only lengthen the tail. */
     private static final int NEGLIGIBLE_PART = 16;
@@ -45,7 +45,7 @@ public record Purge(List<SstView> above, List<SstView> inputs, boolean ofEveryDe
         List<SstView> layers = layers();
         List<SstReader> readers = files.readersOf(layers, false);
         DeadBytes dead = DeadBytes.sample(readers);
-        if (!ofEveryDeletion && dead.share() < MOST_DEAD_SHARE / 2) {
+        if (!ofEveryDeletion && dead.share() < MAX_DEAD_SHARE / 2) {
             return List.of();
         }
         int headEnd = layers.size();
@@ -56,7 +56,7 @@ public record Purge(List<SstView> above, List<SstView> inputs, boolean ofEveryDe
             names[age] = readers.get(age).root().names();
             inTail.set(
                     age,
-                    dead.inLayer(age) > MOST_DEAD_SHARE / 2 * layers.get(age).bytes()
+                    dead.inLayer(age) > MAX_DEAD_SHARE / 2 * layers.get(age).bytes()
                             && dead.inLayer(age) > dead.total() / NEGLIGIBLE_PART);
         }
         List<Replacement> replacements = new ArrayList<>();

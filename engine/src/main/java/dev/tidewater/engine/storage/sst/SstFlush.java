@@ -17,7 +17,7 @@ final class SstFlush {
     }
 
     /** An open group takes ten times the memory of a small one's bytes, and a hot key can have millions. */
-    static final int MOST_OPEN_GROUPS = 4096;
+    static final int MAX_OPEN_GROUPS = 4096;
 
     /** Enough for a hash and two lengths. */
     private static final int GROUP_HEADER_BYTES = 16;
@@ -78,7 +78,7 @@ final class SstFlush {
             while (next < count && high(order[next]) == high(order[first])) {
                 next++;
             }
-            forEachKey(next - first <= MOST_OPEN_GROUPS ? open(first, next) : condense(first, next), write);
+            forEachKey(next - first <= MAX_OPEN_GROUPS ? open(first, next) : condense(first, next), write);
         }
     }
 
@@ -97,8 +97,8 @@ final class SstFlush {
         List<OneGroup> condensed = new ArrayList<>();
         CellMerge merge = new CellMerge();
         CellWriter cells = new CellWriter();
-        for (int first = from; first < until; first += MOST_OPEN_GROUPS) {
-            forEachKey(open(first, Math.min(until, first + MOST_OPEN_GROUPS)), (_, groups) -> {
+        for (int first = from; first < until; first += MAX_OPEN_GROUPS) {
+            forEachKey(open(first, Math.min(until, first + MAX_OPEN_GROUPS)), (_, groups) -> {
                 OneGroup any = groups.getFirst();
                 mergeInto(cells, merge, groups);
                 byte[] key = Arrays.copyOfRange(

@@ -5,7 +5,7 @@ import java.util.SequencedMap;
 
 /** For each key of a range, a time that is no earlier than any that it was given. Only the latest keys have times of their own. */
 final class KeyTimes {
-    private static final int MOST_KEYS = 4096;
+    private static final int MAX_KEYS = 4096;
 
     private final SequencedMap<Integer, Long> byHash = new LinkedHashMap<>();
     private long ofOthersMillis;
@@ -28,7 +28,7 @@ final class KeyTimes {
         if (millis > ofOthersMillis && millis > of(hash)) {
             highestMillis = Math.max(highestMillis, millis);
             byHash.putLast(hash, millis);
-            if (byHash.size() > MOST_KEYS) {
+            if (byHash.size() > MAX_KEYS) {
                 ofOthersMillis =
                         Math.max(ofOthersMillis, byHash.pollFirstEntry().getValue());
             }

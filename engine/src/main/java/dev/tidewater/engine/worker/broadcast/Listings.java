@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * between them. Ranges pass through a backlog at their own pace, so each comes to have a listing that moves on with it.
  */
 final class Listings<K, V> {
-    private static final int MOST_LISTINGS = 16;
+    private static final int MAX_LISTINGS = 16;
 
     /** @param counts how many of each partition's kept changes the version has */
     private record Listing<K, V>(List<Integer> counts, List<Row<K, V>> rows) {
@@ -63,7 +63,7 @@ final class Listings<K, V> {
             }
         }
         listings.add(new Listing<>(counts, rows));
-        if (listings.size() > MOST_LISTINGS) {
+        if (listings.size() > MAX_LISTINGS) {
             listings.removeFirst();
         }
         return rows;

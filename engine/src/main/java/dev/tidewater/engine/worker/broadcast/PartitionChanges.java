@@ -46,7 +46,7 @@ final class PartitionChanges<K, V> {
             @Nullable Row<K, V> replaced,
             ChangeTime time,
             long sureUntilMillis,
-            RowTally rowsBefore,
+            RowCounter rowsBefore,
             long gapEnd) {
         Change {
             if (replaced != null) {
@@ -73,7 +73,7 @@ final class PartitionChanges<K, V> {
     private ChangeTime lastTime = ChangeTime.LONG_AGO;
     private long start;
     private long end;
-    private RowTally rows = RowTally.NONE;
+    private RowCounter rows = RowCounter.NONE;
     private long bytes;
     private long droppedTombstoneMillis;
     private OptionalLong latestMillisAtStart = OptionalLong.empty();
@@ -140,8 +140,8 @@ final class PartitionChanges<K, V> {
             steps.add(change);
         });
         rows = rows.plus(row).minus(replaced);
-        endsWithTombstone = row.isTombstone() || (endsWithTombstone && RowTally.counts(replaced));
-        idleTombstones += row.isTombstone() && !RowTally.counts(replaced) ? 1 : 0;
+        endsWithTombstone = row.isTombstone() || (endsWithTombstone && RowCounter.counts(replaced));
+        idleTombstones += row.isTombstone() && !RowCounter.counts(replaced) ? 1 : 0;
         bytes += change.bytes();
         end = row.offset + 1;
         unsureEnd = isUnsure ? end : unsureEnd;
@@ -187,11 +187,11 @@ final class PartitionChanges<K, V> {
     }
 
     /** Only after a load's last pass is it known what each record replaced. */
-    void endPasses(RowTally presentRows) {
+    void endPasses(RowCounter presentRows) {
         rows = presentRows;
         unsureEnd = 0;
         passedGapEnd = gapEnd;
-        RowTally rowsBefore = presentRows;
+        RowCounter rowsBefore = presentRows;
         for (Change<K, V> change : List.copyOf(inOrder).reversed()) {
             boolean isUnsure = isUnsureOf(change.replaced, change.row);
             rowsBefore = rowsBefore.minus(change.row).plus(change.replaced);
@@ -324,7 +324,7 @@ final class PartitionChanges<K, V> {
                 && rowsBefore(recorded.offset()).agreesWith(recorded);
     }
 
-    private RowTally rowsBefore(long offset) {
+    private RowCounter rowsBefore(long offset) {
         int before = countBefore(offset);
         return before == inOrder.size() ? rows : inOrder.get(before).rowsBefore;
     }

@@ -8,7 +8,7 @@ import java.util.Optional;
 /** Keeps a worker from showing a table whose topic has been created again, until that has been filled. */
 final class Refill {
     /** A table that gains no more between two checks, several times over, is taken to be in ordinary use. */
-    private static final int MOST_ROWS_OF_SLOW_GAIN = 100;
+    private static final int MAX_ROWS_OF_SLOW_GAIN = 100;
 
     private static final int SLOW_GAINS_AWAITED = 3;
 
@@ -69,7 +69,7 @@ final class Refill {
     private boolean noteSize(TopicId topic, int rows, long idleTombstones) {
         boolean isFirst = !fillingTopic.equals(Optional.of(topic));
         int gain = isFirst ? rows : rows - checkedRows;
-        if (isFirst || gain > MOST_ROWS_OF_SLOW_GAIN) {
+        if (isFirst || gain > MAX_ROWS_OF_SLOW_GAIN) {
             slowGains = 0;
             idleTombstonesOfFilling = idleTombstones;
         } else if (gain > 0) {

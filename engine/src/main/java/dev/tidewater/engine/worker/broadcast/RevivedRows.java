@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 /** The deleted rows that Kafka has kept for longer than their tombstones. Only what the ranges have recorded tells them from live ones. */
 final class RevivedRows {
     /** Each is in every commit, until an operator has sent its tombstone. */
-    private static final int MOST_RECORDED = 64;
+    private static final int MAX_RECORDED = 64;
 
     private final Set<Place> places = new HashSet<>();
     private TopicId topic = TopicId.UNKNOWN;
@@ -20,7 +20,7 @@ final class RevivedRows {
     static BroadcastPast.Latest toRecord(RowIndex<?, ?> index) {
         return new BroadcastPast.Latest(
                 index.rowCount(),
-                index.lingering().rows().limit(MOST_RECORDED).map(Row::place).toList(),
+                index.lingering().rows().limit(MAX_RECORDED).map(Row::place).toList(),
                 index.lingering().count());
     }
 
@@ -50,7 +50,7 @@ final class RevivedRows {
         return ofThisTopic(recorded).stream()
                 .map(BroadcastPast.Latest::lingeringCount)
                 .filter(count -> hasGaps
-                        && count > Math.max(MOST_RECORDED, index.lingering().mostAtOnce()))
+                        && count > Math.max(MAX_RECORDED, index.lingering().mostAtOnce()))
                 .findAny()
                 .map(
                         count -> count

@@ -22,7 +22,7 @@ final class Row<K, V> {
     /** About what a row's objects take, apart from its bytes. */
     private static final int BYTES_PER_ROW = 256;
 
-    private static final int MOST_BYTES_SHOWN = 512;
+    private static final int MAX_BYTES_SHOWN = 512;
 
     /** A key as the job's codec writes it, however the sender did. A key that cannot be decoded has only the sender's bytes. */
     static final class Identity implements Comparable<Identity> {
@@ -206,8 +206,8 @@ final class Row<K, V> {
     /** What a sender needs to replace this very record. */
     String address() {
         return "partition " + partition + ", key bytes "
-                + HexFormat.of().formatHex(keyBytes, 0, Math.min(keyBytes.length, MOST_BYTES_SHOWN))
-                + (keyBytes.length > MOST_BYTES_SHOWN ? "..." : "");
+                + HexFormat.of().formatHex(keyBytes, 0, Math.min(keyBytes.length, MAX_BYTES_SHOWN))
+                + (keyBytes.length > MAX_BYTES_SHOWN ? "..." : "");
     }
 
     @Override

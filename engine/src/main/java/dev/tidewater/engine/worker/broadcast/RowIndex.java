@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  */
 final class RowIndex<K, V> {
     private static final int FORGOTTEN_BUCKETS = 1 << 16;
-    private static final int MOST_KEYS_RETRIED = 16;
+    private static final int MAX_KEYS_RETRIED = 16;
 
     /** What became of a record. After any but the first, the index is of no more use. */
     enum Intake {
@@ -94,8 +94,8 @@ final class RowIndex<K, V> {
     }
 
     /** As if the topic had no other partition. */
-    RowTally rowsIn(int partition) {
-        return RowTally.of(keys().flatMap(key -> key.lastIn(partition).stream()));
+    RowCounter rowsIn(int partition) {
+        return RowCounter.of(keys().flatMap(key -> key.lastIn(partition).stream()));
     }
 
     Stream<KeyRecords<K, V>> keys() {
@@ -118,7 +118,7 @@ final class RowIndex<K, V> {
     /** Whether a new index would know a key that this one could not read. */
     boolean isOutdatedByItsCodec() {
         return Stream.concat(obstacles.values().stream(), unknownSchemas.values().stream())
-                .limit(MOST_KEYS_RETRIED)
+                .limit(MAX_KEYS_RETRIED)
                 .anyMatch(Row::hasBecomeReadable);
     }
 

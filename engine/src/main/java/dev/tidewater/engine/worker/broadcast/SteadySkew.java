@@ -9,10 +9,10 @@ import java.util.OptionalLong;
  */
 final class SteadySkew {
     /** Sound senders and their paths differ by this much. */
-    private static final long LEAST_MILLIS = 25;
+    private static final long MIN_MILLIS = 25;
 
     /** A {@link ClockError} tells of more. */
-    private static final long MOST_MILLIS = SourceTime.SENDING_MILLIS + SourceTime.PROMPT_MILLIS;
+    private static final long MAX_MILLIS = SourceTime.SENDING_MILLIS + SourceTime.PROMPT_MILLIS;
 
     private final LeastDelay events = new LeastDelay();
     private long millis;
@@ -30,7 +30,7 @@ final class SteadySkew {
         events.observe(event.stampMillis(), event.readMillis());
         if (tablesDelayMillis.isPresent()) {
             long skew = events.millis().orElseThrow() - tablesDelayMillis.getAsLong();
-            long shown = skew < LEAST_MILLIS || skew > MOST_MILLIS ? 0 : skew;
+            long shown = skew < MIN_MILLIS || skew > MAX_MILLIS ? 0 : skew;
             millis = events.isSteady() ? shown : Math.min(millis, shown);
         }
     }

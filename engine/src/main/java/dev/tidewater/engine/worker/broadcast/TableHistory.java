@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class TableHistory<K, V> {
     static final long MAX_BYTES = 32 << 20;
 
-    private static final int MOST_EARLIER_ENDS = 3;
+    private static final int MAX_EARLIER_ENDS = 3;
     private static final Prefix NOTHING = new Prefix(0, 0, 0);
 
     private final RowIndex<K, V> index;
@@ -143,7 +143,7 @@ final class TableHistory<K, V> {
     private List<End> endsAfter(List<End> recorded, boolean keepsLast) {
         int kept = Math.max(0, recorded.size() - (keepsLast ? 0 : 1));
         List<End> earlier = recorded.stream().limit(kept).distinct().toList();
-        return Stream.concat(earlier.stream().skip(Math.max(0, earlier.size() - MOST_EARLIER_ENDS)), Stream.of(end()))
+        return Stream.concat(earlier.stream().skip(Math.max(0, earlier.size() - MAX_EARLIER_ENDS)), Stream.of(end()))
                 .toList();
     }
 

@@ -15,7 +15,7 @@ public final class CellRange {
         boolean keeps(byte[] bytes, int start, int length);
     }
 
-    private static final int MOST_BYTES = 1 << 20;
+    private static final int MAX_BYTES = 1 << 20;
     private static final int LOAD_BYTES_PER_CELL = 64;
 
     private final CellWriter out = new CellWriter();
@@ -65,7 +65,7 @@ public final class CellRange {
             CachedPage page = key.covering(next);
             if (page == null) {
                 int wantedBytes = LOAD_BYTES_PER_CELL * (limit - count + 1) + 4 * (out.size() + leftOutBytes);
-                return Optional.of(new PageQuery(key.key, next, until, Math.min(wantedBytes, MOST_BYTES)));
+                return Optional.of(new PageQuery(key.key, next, until, Math.min(wantedBytes, MAX_BYTES)));
             }
             page.usedLately = true;
             pins.add(page);
@@ -73,7 +73,7 @@ public final class CellRange {
                     more && cell.compareTo(until) < 0;
                     more = cell.next()) {
                 boolean isKept = filter.keeps(cell.array(), cell.valueStart(), cell.valueLength());
-                if ((isKept && count == limit) || out.size() + leftOutBytes >= MOST_BYTES) {
+                if ((isKept && count == limit) || out.size() + leftOutBytes >= MAX_BYTES) {
                     out.add(cell.name(), cell.nameLength(), cell.array(), 0, -1);
                     return Optional.empty();
                 }

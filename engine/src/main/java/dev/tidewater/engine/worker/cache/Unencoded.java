@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Unencoded<T> {
     /** Room has to be set aside for each, so values that may be larger are encoded at once. */
-    private static final int MOST_BYTES = 4096;
+    private static final int MAX_BYTES = 4096;
 
     private final byte[] name;
     private final CopyingCodec<T> codec;
@@ -34,7 +34,7 @@ public final class Unencoded<T> {
             return null;
         }
         int maxBytes = copying.maxBytes();
-        if (maxBytes > MOST_BYTES) {
+        if (maxBytes > MAX_BYTES) {
             return null;
         }
         T copy = copying.copy(value);

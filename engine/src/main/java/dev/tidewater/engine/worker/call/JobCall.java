@@ -406,7 +406,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
             emissions.addWhole(output, WholeRecords.encode(output, key, value, timestampMillis));
         } else {
             // Unencoded values are counted at their most, so only the first few are left so.
-            emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MOST_EVENT_BYTES);
+            emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MAX_EVENT_BYTES);
         }
         limitEmissions();
     }
@@ -445,7 +445,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
 
     /** The exact limit is checked at the end. This only stops a call before it fills the heap. */
     private void limitEmissions() {
-        if (emissions.bytes() > 4L * Settings.MOST_EVENT_BYTES) {
+        if (emissions.bytes() > 4L * Settings.MAX_EVENT_BYTES) {
             throw tooLarge();
         }
     }
@@ -771,7 +771,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     private boolean isTooLarge(CachedKey key) {
-        return key.bytes().length + bytesMadeFor(key) > Settings.MOST_EVENT_BYTES;
+        return key.bytes().length + bytesMadeFor(key) > Settings.MAX_EVENT_BYTES;
     }
 
     private long bytesMadeFor(CachedKey key) {
@@ -784,7 +784,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     private RuntimeException tooLarge() {
-        String why = "one event wrote and emitted more than " + Settings.MOST_EVENT_BYTES + " bytes";
+        String why = "one event wrote and emitted more than " + Settings.MAX_EVENT_BYTES + " bytes";
         return hasHugeKey() ? new BadRecordException(why) : new IllegalStateException(why);
     }
 

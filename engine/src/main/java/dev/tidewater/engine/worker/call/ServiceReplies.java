@@ -22,7 +22,7 @@ final class ServiceReplies {
     private static final int MAX_UNCLAIMED = 16;
 
     /** A call that is parked has no need of them, unless it is unwound later, and it may go on asking for ever. */
-    private static final int MOST_KEPT_WHILE_PARKED = 1000;
+    private static final int MAX_KEPT_WHILE_PARKED = 1000;
 
     /** Stands for an answer whose size cannot be told, and for a failure with its stack. */
     private static final int NOMINAL_BYTES = 16 << 10;
@@ -110,7 +110,7 @@ final class ServiceReplies {
     }
 
     void add(ServiceReply reply, boolean isParked) {
-        boolean isKept = !isParked || keepsAll || taken.size() < MOST_KEPT_WHILE_PARKED;
+        boolean isKept = !isParked || keepsAll || taken.size() < MAX_KEPT_WHILE_PARKED;
         untaken.add(new Answered(Objects.requireNonNull(asked), reply, isKept, OptionalInt.empty()));
         isWaking = isParked;
         unclaimed++;

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** The job's stages as one term runs them. */
 public final class Stages {
     private static final int MAX_IDLE_CALLS = 1024;
-    private static final int MOST_HELD_RECORDS = 4096;
+    private static final int MAX_HELD_RECORDS = 4096;
 
     /** A stage's calls that are not in use, and how to make another. */
     private record Pool(Deque<JobCall<?, ?>> idle, Supplier<JobCall<?, ?>> factory) {}
@@ -184,7 +184,7 @@ public final class Stages {
     /** Tells of records from the future that ranges have stopped before, here or on other workers. */
     public void onHeldRecords(List<HeldRecord> records) {
         records.forEach(heldRecords::addLast);
-        while (heldRecords.size() > MOST_HELD_RECORDS) {
+        while (heldRecords.size() > MAX_HELD_RECORDS) {
             heldRecords.removeFirst();
         }
     }

@@ -17,7 +17,7 @@ import java.util.List;
  */
 public final class ChangedCells {
     /** Buffers that one call's writes have grown past this are not kept, since each range has its own and no budget counts them. */
-    private static final int MOST_KEPT_BYTES = 512 << 10;
+    private static final int MAX_KEPT_BYTES = 512 << 10;
 
     /** Nor are those that groups of this size have helped to grow, as those of long keys do. */
     private static final int LARGE_GROUP_BYTES = 8 << 10;
@@ -59,7 +59,7 @@ public final class ChangedCells {
         holders.clear();
         byte[] bytes = groups.toArray();
         groups.clear();
-        if (cells.array().length > MOST_KEPT_BYTES || (hasLargeGroup && groups.array().length > MOST_KEPT_BYTES)) {
+        if (cells.array().length > MAX_KEPT_BYTES || (hasLargeGroup && groups.array().length > MAX_KEPT_BYTES)) {
             groups = new ByteWriter(256);
             cells = new CellWriter();
             oldGroup.reset(groups.array(), 0, 0);

@@ -178,7 +178,7 @@ public final class CommitDraft {
 
     /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
     public boolean mayPutOffEncoding(CachedKey key) {
-        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MOST_RESERVED_BYTES && onWrite == null;
+        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MAX_RESERVED_BYTES && onWrite == null;
     }
 
     /** Has each record's partition told as it is added. None is left unencoded meanwhile, since that puts off choosing its partition. */

@@ -20,7 +20,7 @@ public final class CommitScheduler {
     public record Intake(boolean roundUnfinished, long runnableBacklog) {}
 
     private static final int BACKLOG_PER_COMMITTED_EVENT = 8;
-    private static final int MOST_INTERVALS_PER_COMMIT = 4;
+    private static final int MAX_INTERVALS_PER_COMMIT = 4;
     private static final long LONGEST_SLOW_ROUND_NANOS = Duration.ofMillis(25).toNanos();
 
     /** So the commits that come early publish at most about 5,000 batches a second. */
@@ -68,7 +68,7 @@ public final class CommitScheduler {
             return sealedNanos + intervalNanos;
         }
         if (intake.runnableBacklog() > BACKLOG_PER_COMMITTED_EVENT * (events - eventsAtSeal)) {
-            return sealedNanos + MOST_INTERVALS_PER_COMMIT * intervalNanos;
+            return sealedNanos + MAX_INTERVALS_PER_COMMIT * intervalNanos;
         }
         // A straggler, such as a miss or a slow broker, is waited for a little, and otherwise gets a commit of its own.
         return Math.max(

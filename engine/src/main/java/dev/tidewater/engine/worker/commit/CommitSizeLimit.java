@@ -35,7 +35,7 @@ final class CommitSizeLimit {
     }
 
     int bytes() {
-        return (int) Math.min((long) growth * allowedBytes, Math.max(usualBytes, Settings.MOST_COMMIT_BYTES));
+        return (int) Math.min((long) growth * allowedBytes, Math.max(usualBytes, Settings.MAX_COMMIT_BYTES));
     }
 
     void onCounted(long latencyNanos, boolean throttled) {

@@ -251,7 +251,7 @@ public final class Committer {
         if (outputs.holdsBackTheCommit(wake) || journal.isBusy() || !(wanted || restatements.isOverdue(now))) {
             return;
         }
-        long dueNanos = Math.min(waitersDueNanos, scheduler.dueNanos(intake, context.tally().events));
+        long dueNanos = Math.min(waitersDueNanos, scheduler.dueNanos(intake, context.counters().events));
         if (dueNanos <= now || urgent || draft.bytes() >= settings.commitBytes()) {
             beforeSealing.run();
             seal(now);
@@ -378,26 +378,26 @@ public final class Committer {
         RecoveryPoint here = new RecoveryPoint(draft.number(), journal.expectedOffset());
         Commit commit = sealDraft(here, now);
         latencies.sampler().onSealed();
-        MetricChanges metrics = context.tally().draftMetrics.take();
+        MetricChanges metrics = context.counters().draftMetrics.take();
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
         waitersDueNanos = Long.MAX_VALUE;
         wanted = false;
         urgent = false;
         timerNanos = Long.MAX_VALUE;
-        scheduler.onSealed(now, context.tally().events, commit.outputs().size());
+        scheduler.onSealed(now, context.counters().events, commit.outputs().size());
 
         Optional<Commit> carrying = carryIfDue(commit);
         Commit written = carrying.orElse(commit);
         byte[] record = JournalRecord.FORMAT.encodeAt(context.features().level(), written, payloadBytes(written));
         recoveryPoints.onSealed(record.length);
-        context.tally().journalBytes += record.length;
+        context.counters().journalBytes += record.length;
         AbsenceProof sent = AbsenceProof.now(context.ports());
         journal.append(record, offset -> {
             long latencyNanos = loop.nanos() - now;
             scheduler.onCounted(latencyNanos);
             room.onCounted(latencyNanos, context.ports().log().throttling().isPresent());
-            context.pacer().onCommit(latencyNanos);
+            context.throttle().onCommit(latencyNanos);
             latencies.waited(LatencyLog.Stage.COMMIT, latencyNanos);
             latencies.sampler().onCounted(latencyNanos);
             outputs.publisher().wasUnfencedAt(sent);
@@ -405,8 +405,8 @@ public final class Committer {
             carrying.ifPresent(_ -> recoveryPoints.advanceTo(here));
             progress.onCounted(here, commit.restatement().isPresent(), now);
             counted = commit.number();
-            context.tally().commits++;
-            context.tally().committedMetrics.add(metrics);
+            context.counters().commits++;
+            context.counters().committedMetrics.add(metrics);
             commit.restatement().ifPresent(restatements::onCounted);
             outputs.onCounted(commit);
             waiting.forEach(Runnable::run);

@@ -25,13 +25,13 @@ public final class DeadLetterWriter {
     private final Stage<?, ?> stage;
     private final Partition partition;
     private final CommitDraft draft;
-    private final TermCounters tally;
+    private final TermCounters counters;
 
-    public DeadLetterWriter(Stage<?, ?> stage, Partition partition, CommitDraft draft, TermCounters tally) {
+    public DeadLetterWriter(Stage<?, ?> stage, Partition partition, CommitDraft draft, TermCounters counters) {
         this.stage = stage;
         this.partition = partition;
         this.draft = draft;
-        this.tally = tally;
+        this.counters = counters;
     }
 
     /** The usual cause is a producer built on librdkafka, whose default is not the Java client's. */
@@ -67,7 +67,7 @@ public final class DeadLetterWriter {
     public boolean addLate(Records records, int index, long watermark) {
         boolean added = add(stage.lateTopic(), records, index, "late: the watermark was " + watermark);
         if (added) {
-            tally.countLate(stage.name());
+            counters.countLate(stage.name());
         }
         return added;
     }
@@ -86,7 +86,7 @@ public final class DeadLetterWriter {
                 whole == null
                         ? new DeadLetter(source, offset, key, value, reason)
                                 .withOwnHeaders(
-                                        OutputRecords.headersOf(records, index, OutputRecords.MOST_INPUT_HEADERS))
+                                        OutputRecords.headersOf(records, index, OutputRecords.MAX_INPUT_HEADERS))
                                 .withTimestamp(millis)
                         : new DeadLetter(
                                 source,
@@ -108,7 +108,7 @@ public final class DeadLetterWriter {
     }
 
     private boolean count(boolean added) {
-        tally.deadLetters += added ? 1 : 0;
+        counters.deadLetters += added ? 1 : 0;
         return added;
     }
 

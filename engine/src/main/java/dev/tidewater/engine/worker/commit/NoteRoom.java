@@ -15,13 +15,13 @@ import java.util.Optional;
  * Ranges mostly have the same notes, so a restatement also has one copy of what was left out of its checkpoints.
  */
 final class NoteRoom {
-    private static final int MOST_BYTES = 768 << 10;
+    private static final int MAX_BYTES = 768 << 10;
 
-    private static final int MOST_SHARED_BYTES = 128 << 10;
+    private static final int MAX_SHARED_BYTES = 128 << 10;
 
     private final Map<StateNote, Long> shared = new LinkedHashMap<>();
-    private int left = MOST_BYTES;
-    private int sharedLeft = MOST_SHARED_BYTES;
+    private int left = MAX_BYTES;
+    private int sharedLeft = MAX_SHARED_BYTES;
 
     Restatement restate(List<Checkpoint> checkpoints, long runsSettledBelow) {
         List<Checkpoint> fitted = new ArrayList<>();

@@ -173,7 +173,7 @@ final class Releases {
         return left.isEmpty() && inherited.before(release.epoch, release.range).isEmpty();
     }
 
-    /** A range that has been retired has no successors to tell. They hear from the controller, or through {@link Heirs}. */
+    /** A range that has been retired has no successors to tell. They hear from the controller, or through {@link PendingOutputNotifier}. */
     private void handOver(Release release) {
         Participant range = ranges.get(release.epoch);
         if (range != null) {

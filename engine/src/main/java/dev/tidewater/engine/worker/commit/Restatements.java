@@ -40,14 +40,14 @@ final class Restatements {
         sealedNanos = nowNanos;
         List<Checkpoint> checkpoints =
                 ranges.stream().flatMap(range -> range.restate().stream()).toList();
-        Restatement next = notes.restate(checkpoints, context.shelf().settledBelow());
+        Restatement next = notes.restate(checkpoints, context.localFiles().settledBelow());
         // A failover needs these until a later restatement counts. If the store loses one, this disk has the last copy.
-        filesOf(next).forEach(context.shelf()::hold);
+        filesOf(next).forEach(context.localFiles()::hold);
         return Optional.of(next);
     }
 
     void onCounted(Restatement restatement) {
-        filesOf(counted).forEach(context.shelf()::release);
+        filesOf(counted).forEach(context.localFiles()::release);
         counted = restatement;
     }
 

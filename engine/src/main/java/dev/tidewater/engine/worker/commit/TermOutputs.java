@@ -66,7 +66,7 @@ public final class TermOutputs {
     private final UnsentOutputs unsent;
     private final OutputScope scope;
     private final Releases releases;
-    private final Heirs heirs;
+    private final PendingOutputNotifier heirs;
     private final OutputBackpressure backpressure;
 
     private long lastRestatingCommit;
@@ -100,7 +100,7 @@ public final class TermOutputs {
         this.settledFloors = new SettledFloors(draft, ports.loop().nanos());
         this.scope = new OutputScope(context, host.fenceCheck(), host.reportSoon(), publisher::onHoldsNarrowed);
         this.releases = new Releases(context, ranges, publisher, inherited, this::mayLeaveOutputs, host.reportSoon());
-        this.heirs = new Heirs(context);
+        this.heirs = new PendingOutputNotifier(context);
         this.backpressure = new OutputBackpressure(publisher, draft, commitSize, ports.witness());
         draft.learnFullPartitionsFrom(backpressure::isFull);
         publisher.holdFrom(partition -> lateFloors.holds(partition) || unsent.holds(partition) || scope.holds(partition)

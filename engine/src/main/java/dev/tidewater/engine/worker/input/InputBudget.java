@@ -43,7 +43,7 @@ final class InputBudget {
         }
     }
 
-    private static final int LEAST_READ_BYTES = 4 << 10;
+    private static final int MIN_READ_BYTES = 4 << 10;
 
     /** A loan for a backlog is not the one loan that its stage can always have. */
     private static final int NO_STAGE = -1;
@@ -91,7 +91,7 @@ final class InputBudget {
                 }
             }
         }
-        halfShareBytes = Math.max(LEAST_READ_BYTES, (sharedBytes - excess) / Math.max(1, count) / 2);
+        halfShareBytes = Math.max(MIN_READ_BYTES, (sharedBytes - excess) / Math.max(1, count) / 2);
     }
 
     /** The most that a read without a loan may return. */

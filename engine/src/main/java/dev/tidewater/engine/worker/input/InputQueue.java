@@ -84,7 +84,7 @@ public final class InputQueue implements RangeInput {
     private static final long BRIEFLY_HELD_RETRY_NANOS = 20_000_000;
 
     /** A record's time may take a call of the job's function, so a batch is given this long. The rest of it is read again. */
-    private static final long MOST_NANOS_PER_BATCH = 100_000_000;
+    private static final long MAX_NANOS_PER_BATCH = 100_000_000;
 
     private static final int RECORDS_PER_CLOCK_READING = 16;
 
@@ -687,7 +687,7 @@ public final class InputQueue implements RangeInput {
         Watermark[] afterEach = new Watermark[indices.length];
         int count = 0;
         long untilOffset = records.nextOffset();
-        long deadlineNanos = nanos.getAsLong() + MOST_NANOS_PER_BATCH;
+        long deadlineNanos = nanos.getAsLong() + MAX_NANOS_PER_BATCH;
         for (int i = 0; i < indices.length; i++) {
             long offset = records.offsets()[i];
             long after = WatermarkRule.NONE;

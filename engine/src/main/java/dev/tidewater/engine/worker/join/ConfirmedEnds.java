@@ -28,7 +28,7 @@ public final class ConfirmedEnds implements InputProgress {
     /** Less than the pause between two idle rounds. */
     private static final long STALL_MILLIS = SourceTime.SENDING_MILLIS / 2;
 
-    private record Source(InputQueue input, Staircase ends) {}
+    private record Source(InputQueue input, SteppedTime ends) {}
 
     private final List<Source> sources;
     private final ProgressClock clock;
@@ -49,8 +49,9 @@ public final class ConfirmedEnds implements InputProgress {
                 .mapToInt(LeaderEpochEnd::leaderEpoch)
                 .max()
                 .orElse(Records.NO_EPOCH));
-        this.sources =
-                inputs.stream().map(input -> new Source(input, new Staircase())).toList();
+        this.sources = inputs.stream()
+                .map(input -> new Source(input, new SteppedTime()))
+                .toList();
         this.clock = clock;
         this.inherited = start.source().confirmation();
     }

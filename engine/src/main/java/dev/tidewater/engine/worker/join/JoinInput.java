@@ -47,10 +47,10 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     private final JoinRule rule;
 
     /** The table's progress counts as soon as the changes before its mark have been applied. */
-    private final Staircase appliedTable = new Staircase();
+    private final SteppedTime appliedTable = new SteppedTime();
 
     /** The stream's progress is passed on once the timers of the events that were held before it have fired. */
-    private final Staircase releasedStream = new Staircase();
+    private final SteppedTime releasedStream = new SteppedTime();
 
     /** The offset after the last change that has been read: of all keys, and of those in each bucket of hashes. */
     private long changesEnd;

@@ -12,7 +12,7 @@ public final class SenderProgress implements InputProgress, Frontier.Reader {
     private final InputQueue input;
     private final ProgressClock clock;
     private final LowestMark marks;
-    private final Staircase byOffset = new Staircase();
+    private final SteppedTime byOffset = new SteppedTime();
 
     /** @param senders their partitions, as the job numbers them */
     SenderProgress(InputQueue input, ProgressClock clock, List<Integer> senders) {

@@ -45,7 +45,7 @@ final class Compaction {
     /** @param drafts gives a draft of so many files */
     Compaction(
             List<Piece> pieces,
-            LocalSstFiles shelf,
+            LocalSstFiles localFiles,
             IntFunction<SstDraft> drafts,
             Consumer<List<Replacement>> onSaved) {
         this.drafts = drafts;
@@ -53,7 +53,7 @@ final class Compaction {
         this.depth = SstViews.depth(
                 pieces.stream().flatMap(piece -> piece.inputs().stream()).toList());
         for (Piece piece : pieces) {
-            waiting.add(new Waiting(piece, shelf.holdAll(piece.reads())));
+            waiting.add(new Waiting(piece, localFiles.holdAll(piece.reads())));
             piece.inputs().forEach(layer -> files.add(layer.run()));
         }
     }

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Compactor {
     /** Processing waits for a merge when some key has this many layers. */
-    private static final int MOST_DEPTH = 48;
+    private static final int MAX_DEPTH = 48;
 
     /** All that a plan depends on. */
     private record Situation(List<SstView> layers, List<SstView> mergeable) {}
@@ -36,7 +36,7 @@ final class Compactor {
     private final Ports ports;
     private final ColumnFamily family;
     private final RangeManifest lineage;
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
     private final Backoff backoff;
     private final DeadBytesWatch deadBytes;
     private final long fileBytes;
@@ -53,15 +53,15 @@ final class Compactor {
             Ports ports,
             Settings settings,
             RangeManifest lineage,
-            LocalSstFiles shelf,
+            LocalSstFiles localFiles,
             BooleanSupplier frozen,
             Runnable onMerged) {
         this.ports = ports;
         this.family = family;
         this.lineage = lineage;
-        this.shelf = shelf;
+        this.localFiles = localFiles;
         this.backoff = new Backoff(ports.loop());
-        this.deadBytes = new DeadBytesWatch(ports, settings, shelf);
+        this.deadBytes = new DeadBytesWatch(ports, settings, localFiles);
         this.fileBytes = settings.sstFileBytes();
         this.frozen = frozen;
         this.onMerged = onMerged;
@@ -90,7 +90,7 @@ final class Compactor {
     }
 
     boolean isFarBehind() {
-        return (shortOne != null || longOne != null) && waitingDepth() >= MOST_DEPTH;
+        return (shortOne != null || longOne != null) && waitingDepth() >= MAX_DEPTH;
     }
 
     Optional<String> problem() {
@@ -142,7 +142,7 @@ final class Compactor {
 
     private List<Piece> purgesIfDue() {
         List<SstView> layers = lineage.layers(family);
-        if (!layers.stream().allMatch(shelf::isInPlace)) {
+        if (!layers.stream().allMatch(localFiles::isInPlace)) {
             return List.of();
         }
         deadBytes.look(layers);
@@ -162,7 +162,7 @@ final class Compactor {
     }
 
     private boolean mustBeRewritten(SstView layer) {
-        return shelf.mustBeReplaced(layer) && shelf.isInPlace(layer);
+        return localFiles.mustBeReplaced(layer) && localFiles.isInPlace(layer);
     }
 
     /** No deletion is dropped above a working set, which may also have the deleted entries itself. */
@@ -172,7 +172,7 @@ final class Compactor {
     }
 
     private boolean mayMerge(SstView layer) {
-        return !lineage.barsMerges(layer) && shelf.isInPlace(layer);
+        return !lineage.barsMerges(layer) && localFiles.isInPlace(layer);
     }
 
     private Piece mergeOf(List<SstView> inputs) {
@@ -181,8 +181,8 @@ final class Compactor {
                 inputs,
                 inputs,
                 1,
-                names -> List.of(
-                        new Replacement(inputs, shelf.files().merge(names.getFirst(), inputs, dropDeletions, frozen))));
+                names -> List.of(new Replacement(
+                        inputs, localFiles.files().merge(names.getFirst(), inputs, dropDeletions, frozen))));
     }
 
     private Piece pieceOf(Purge purge) {
@@ -190,7 +190,7 @@ final class Compactor {
                 purge.inputs(),
                 purge.layers(),
                 2,
-                names -> purge.write(shelf.files(), names.get(0), names.get(1), frozen));
+                names -> purge.write(localFiles.files(), names.get(0), names.get(1), frozen));
     }
 
     private void start(List<Piece> pieces) {
@@ -203,14 +203,14 @@ final class Compactor {
             longOne = start(pieces, Tasks.Kind.LONG_MERGE);
         } else {
             // Once processing will soon wait for it, a merge must not give way to other work.
-            shortOne = start(pieces, waitingDepth() >= MOST_DEPTH / 2 ? Tasks.Kind.RECOVERY : Tasks.Kind.MERGE);
+            shortOne = start(pieces, waitingDepth() >= MAX_DEPTH / 2 ? Tasks.Kind.RECOVERY : Tasks.Kind.MERGE);
         }
     }
 
     private Compaction start(List<Piece> pieces, Tasks.Kind kind) {
-        IntFunction<SstDraft> drafts =
-                files -> shelf.draft(Collections.nCopies(files, family), kind, backoff, () -> !frozen.getAsBoolean());
-        Compaction compaction = new Compaction(pieces, shelf, drafts, this::onSaved);
+        IntFunction<SstDraft> drafts = files ->
+                localFiles.draft(Collections.nCopies(files, family), kind, backoff, () -> !frozen.getAsBoolean());
+        Compaction compaction = new Compaction(pieces, localFiles, drafts, this::onSaved);
         compaction.startMore();
         return compaction;
     }

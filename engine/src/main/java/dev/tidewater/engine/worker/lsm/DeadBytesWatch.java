@@ -30,7 +30,7 @@ final class DeadBytesWatch {
 
     private final Ports ports;
     private final Settings settings;
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
 
     /** When there last were no deletions, or a purge began. */
     private long cleanNanos;
@@ -41,10 +41,10 @@ final class DeadBytesWatch {
     private boolean isSampling;
     private boolean hasManyDead;
 
-    DeadBytesWatch(Ports ports, Settings settings, LocalSstFiles shelf) {
+    DeadBytesWatch(Ports ports, Settings settings, LocalSstFiles localFiles) {
         this.ports = ports;
         this.settings = settings;
-        this.shelf = shelf;
+        this.localFiles = localFiles;
         this.cleanNanos = ports.loop().nanos();
     }
 
@@ -87,13 +87,13 @@ final class DeadBytesWatch {
         sampled = layers;
         sampledNanos = ports.loop().nanos();
         leastBytesSince = SstViews.bytes(layers);
-        Runnable release = shelf.holdAll(layers);
-        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> shelf.files().deadBytesOf(layers), result -> {
+        Runnable release = localFiles.holdAll(layers);
+        ports.tasks().submit(Tasks.Kind.UPKEEP, () -> localFiles.files().deadBytesOf(layers), result -> {
             release.run();
             isSampling = false;
             switch (result) {
                 case Result.Ok<DeadBytes>(DeadBytes dead) ->
-                    hasManyDead = dead.share() >= Purge.MOST_DEAD_SHARE && dead.total() > leastDeadBytes;
+                    hasManyDead = dead.share() >= Purge.MAX_DEAD_SHARE && dead.total() > leastDeadBytes;
                 case Result.Failed<DeadBytes> _ -> sampled = List.of();
             }
         });

@@ -36,8 +36,8 @@ public final class DiskCache {
     /** Flushes and compactions get a fifth of the disk, but no less than a few files need and no more than many do. */
     private static final int RESERVED_PART = 5;
 
-    private static final int LEAST_RESERVED_FILES = 4;
-    private static final int MOST_RESERVED_FILES = 16;
+    private static final int MIN_RESERVED_FILES = 4;
+    private static final int MAX_RESERVED_FILES = 16;
 
     /** A read is as likely to visit a thin layer as a thick one, so the thick ones give the least for their room. */
     private static final Comparator<SstFile> HOTTEST_FIRST = Comparator.<SstFile, Boolean>comparing(
@@ -142,8 +142,8 @@ public final class DiskCache {
     }
 
     private long reserveOf(long diskBytes) {
-        long least = Math.min(diskBytes / 2, LEAST_RESERVED_FILES * settings.sstFileBytes());
-        return Math.clamp(diskBytes / RESERVED_PART, least, MOST_RESERVED_FILES * settings.sstFileBytes());
+        long least = Math.min(diskBytes / 2, MIN_RESERVED_FILES * settings.sstFileBytes());
+        return Math.clamp(diskBytes / RESERVED_PART, least, MAX_RESERVED_FILES * settings.sstFileBytes());
     }
 
     /** One batch at a time, so that a store that hangs takes few threads. */

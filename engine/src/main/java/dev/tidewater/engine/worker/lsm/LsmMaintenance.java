@@ -54,7 +54,7 @@ public final class LsmMaintenance {
         }
     }
 
-    private static final int MOST_FLUSHES = 4;
+    private static final int MAX_FLUSHES = 4;
 
     /** Every restatement lists them. */
     private static final int MAX_PARKED_SPANS = 256;
@@ -62,8 +62,8 @@ public final class LsmMaintenance {
     private final Ports ports;
     private final Settings settings;
     private final RangeManifest lineage;
-    private final LocalSstFiles shelf;
-    private final TermCounters tally;
+    private final LocalSstFiles localFiles;
+    private final TermCounters counters;
     private final Listener listener;
     private final Backoff snapshotBackoff;
     private final List<Compactor> merges;
@@ -81,23 +81,23 @@ public final class LsmMaintenance {
             Ports ports,
             Settings settings,
             RangeManifest lineage,
-            LocalSstFiles shelf,
-            TermCounters tally,
+            LocalSstFiles localFiles,
+            TermCounters counters,
             Listener listener) {
         this.ports = ports;
         this.settings = settings;
         this.lineage = lineage;
-        this.shelf = shelf;
-        this.tally = tally;
+        this.localFiles = localFiles;
+        this.counters = counters;
         this.listener = listener;
         this.snapshotBackoff = new Backoff(ports.loop());
-        this.spills = new Spills(ports.loop(), lineage, shelf, throughCommit -> {
+        this.spills = new Spills(ports.loop(), lineage, localFiles, throughCommit -> {
             ports.witness().saw(CoverageMark.COMMITS_SPILLED);
             listener.onSnapshot(throughCommit);
         });
         this.merges = ColumnFamily.ofState().stream()
-                .map(family -> new Compactor(family, ports, settings, lineage, shelf, () -> frozen, () -> {
-                    tally.merges++;
+                .map(family -> new Compactor(family, ports, settings, lineage, localFiles, () -> frozen, () -> {
+                    counters.merges++;
                     listener.onLineageChanged();
                 }))
                 .toList();
@@ -108,7 +108,8 @@ public final class LsmMaintenance {
         if (closed) {
             return;
         }
-        shelf.draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
+        localFiles
+                .draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
                 .onWritten(runs -> {
                     if (!closed) {
                         lineage.inheritanceFolded(runs);
@@ -129,7 +130,8 @@ public final class LsmMaintenance {
             return;
         }
         List<SstView> written = new ArrayList<>();
-        shelf.draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
+        localFiles
+                .draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
                 .onWritten(written::addAll)
                 .onSaved(runs -> {
                     lineage.oldestSpansSaved(spans.size(), runs);
@@ -153,7 +155,7 @@ public final class LsmMaintenance {
 
     /** For a draft of the state's families. The sections are asked for away from the loop. */
     private SstDraft.JointRecipe recipeOfSections(Supplier<List<byte[]>> sections) {
-        return names -> shelf.files().foldState(names.get(0), names.get(1), lineage.slice(), sections.get());
+        return names -> localFiles.files().foldState(names.get(0), names.get(1), lineage.slice(), sections.get());
     }
 
     /** When the oldest change that a snapshot could take was made. */
@@ -182,7 +184,7 @@ public final class LsmMaintenance {
         }
         if (!early
                 && lineage.spills().isEmpty()
-                && tally.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
+                && counters.journalBytes - oldest.journalBytes() < settings.snapshotJournalBytes()) {
             if (ports.loop().nanos() - oldest.nanos() < settings.snapshotAge().toNanos()) {
                 return false;
             }
@@ -195,7 +197,7 @@ public final class LsmMaintenance {
     public boolean overlapSnapshot(long countedCommit) {
         return isSnapshotting()
                 && lineage.parkedBytes() == 0
-                && flushes.size() < MOST_FLUSHES
+                && flushes.size() < MAX_FLUSHES
                 && snapshot(flushes.getLast().throughCommit, countedCommit, Tasks.Kind.RECOVERY);
     }
 
@@ -246,7 +248,7 @@ public final class LsmMaintenance {
             Flush flush = new Flush(oldest.throughCommit(), List.of(), kind);
             flushes.add(flush);
             // It is the only flush, and the next call begins it afresh.
-            asFlush(shelf.draftOf(oldest.files(), kind, snapshotBackoff, () -> !frozen), flush)
+            asFlush(localFiles.draftOf(oldest.files(), kind, snapshotBackoff, () -> !frozen), flush)
                     .onFailed(flushes::clear)
                     .upload(oldest.runs());
         } else {
@@ -271,14 +273,15 @@ public final class LsmMaintenance {
 
     /** Replaces the lineage's working set, or with no sections drops it. The sections must hold only writes that count. */
     public void saveWorkingSet(List<byte[]> sections, Runnable ended) {
-        shelf.draft(Set.of(ColumnFamily.WORKING_SET), Tasks.Kind.UPKEEP, new Backoff(ports.loop()), () -> !frozen)
+        localFiles
+                .draft(Set.of(ColumnFamily.WORKING_SET), Tasks.Kind.UPKEEP, new Backoff(ports.loop()), () -> !frozen)
                 .onSaved(runs -> {
                     runs.forEach(_ -> ports.witness().saw(CoverageMark.WORKING_SET_SAVED));
                     lineage.workingSetSaved(runs);
                     listener.onLineageChanged();
                 })
                 .onSettled(ended)
-                .write((name, family) -> shelf.files().fold(name, family, lineage.slice(), sections));
+                .write((name, family) -> localFiles.files().fold(name, family, lineage.slice(), sections));
     }
 
     /** For a working set that cannot be had, or that the store has lost. It is only a copy. */
@@ -288,7 +291,7 @@ public final class LsmMaintenance {
     }
 
     public void mergeIfDue() {
-        if (lineage.layers(ColumnFamily.WORKING_SET).stream().anyMatch(shelf::mustBeReplaced)) {
+        if (lineage.layers(ColumnFamily.WORKING_SET).stream().anyMatch(localFiles::mustBeReplaced)) {
             dropWorkingSets();
         }
         merges.forEach(Compactor::startIfDue);
@@ -346,14 +349,14 @@ public final class LsmMaintenance {
             finishInOrder(flush, () -> {});
             return;
         }
-        asFlush(shelf.draft(ColumnFamily.ofState(), flush.kind, snapshotBackoff, () -> !frozen), flush)
+        asFlush(localFiles.draft(ColumnFamily.ofState(), flush.kind, snapshotBackoff, () -> !frozen), flush)
                 .onFailed(() -> write(flush))
                 .writeJointly(recipeOfSections(() -> flush.sections));
     }
 
     private SstDraft asFlush(SstDraft draft, Flush flush) {
         return draft.finishVia(finish -> finishInOrder(flush, finish)).onSaved(runs -> {
-            tally.snapshots++;
+            counters.snapshots++;
             lineage.snapshotSaved(runs, flush.throughCommit);
             if (!lineage.isLocal()) {
                 ports.witness().saw(CoverageMark.SNAPSHOT_OVER_REMOTE_RUNS);

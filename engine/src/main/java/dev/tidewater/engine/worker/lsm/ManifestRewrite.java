@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * from this worker's disk what is there and the rest from the store, so any worker can copy any checkpoint.
  */
 public final class ManifestRewrite {
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
     private final String instance;
     private final Checkpoint source;
     private final Backoff backoff;
@@ -32,14 +32,14 @@ public final class ManifestRewrite {
 
     /** @param instance starts the names of the new runs */
     public ManifestRewrite(
-            Loop loop, LocalSstFiles shelf, String instance, Checkpoint source, Optional<PoolCopies> pool) {
+            Loop loop, LocalSstFiles localFiles, String instance, Checkpoint source, Optional<PoolCopies> pool) {
         this.pool = pool;
-        this.shelf = shelf;
+        this.localFiles = localFiles;
         this.instance = instance;
         this.source = source;
         this.backoff = new Backoff(loop);
         // The range goes on merging, and would otherwise delete the local files that make this copy cheap.
-        source.layers().forEach(layer -> shelf.hold(layer.run().name()));
+        source.layers().forEach(layer -> localFiles.hold(layer.run().name()));
     }
 
     /** Tries until it has uploaded the runs or is cancelled. */
@@ -65,14 +65,15 @@ public final class ManifestRewrite {
                         source.layers(),
                         backoff,
                         () -> cancelled,
-                        pooled -> pooled.map(copies -> shelf.packed(Stream.concat(folded.stream(), copies.stream())
+                        pooled -> pooled.map(copies -> localFiles.packed(Stream.concat(folded.stream(), copies.stream())
                                         .toList()))
                                 .ifPresentOrElse(then, otherwise));
     }
 
     private void write(Tasks.Kind kind, SstDraft.Recipe recipe, Consumer<List<SstView>> then) {
         if (!cancelled) {
-            shelf.draft(instance, ColumnFamily.ofState(), kind, backoff, () -> !cancelled)
+            localFiles
+                    .draft(instance, ColumnFamily.ofState(), kind, backoff, () -> !cancelled)
                     .onSaved(then)
                     .onFailed(() -> write(kind, recipe, then))
                     .write(recipe);
@@ -90,7 +91,8 @@ public final class ManifestRewrite {
 
     private Optional<SstFile> fold(String name, ColumnFamily family, List<LsmMaintenance.Inherited> spans)
             throws IOException {
-        return shelf.files()
+        return localFiles
+                .files()
                 .fold(
                         name,
                         family,
@@ -107,16 +109,16 @@ public final class ManifestRewrite {
                             folded.stream().map(run -> new SstView(run, run.slice())),
                             source.layers().stream().filter(layer -> layer.run().family() == family))
                     .toList();
-            return layers.isEmpty() ? Optional.empty() : shelf.files().merge(name, layers, true, () -> cancelled);
+            return layers.isEmpty() ? Optional.empty() : localFiles.files().merge(name, layers, true, () -> cancelled);
         } finally {
-            shelf.discard(scratch);
+            localFiles.discard(scratch);
         }
     }
 
     private void letGo() {
         if (holding) {
             holding = false;
-            source.layers().forEach(layer -> shelf.release(layer.run().name()));
+            source.layers().forEach(layer -> localFiles.release(layer.run().name()));
         }
     }
 }

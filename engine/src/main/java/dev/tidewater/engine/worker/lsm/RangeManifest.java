@@ -37,7 +37,7 @@ public final class RangeManifest {
     private final Epoch epoch;
     private final Slice slice;
     private final Admission admission;
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
     private final WayBackKeeper wayBack;
     private final Deque<Change> recent = new ArrayDeque<>();
     private long recentBytes;
@@ -63,13 +63,13 @@ public final class RangeManifest {
     private boolean wantsWorkingSet;
     private boolean goesBack;
 
-    public RangeManifest(Checkpoint start, Admission admission, LocalSstFiles shelf) {
+    public RangeManifest(Checkpoint start, Admission admission, LocalSstFiles localFiles) {
         this.epoch = start.epoch();
         this.slice = start.range().slice();
         this.admission = admission;
-        this.shelf = shelf;
+        this.localFiles = localFiles;
         this.inherited = start.spans();
-        this.wayBack = new WayBackKeeper(start, shelf, admission.journalId());
+        this.wayBack = new WayBackKeeper(start, localFiles, admission.journalId());
         update(inherited.isEmpty() ? List.of() : null, start.layers());
     }
 
@@ -167,7 +167,8 @@ public final class RangeManifest {
     /** Those of these runs that it needs, and that the disk does not have. */
     public List<SstFile> lackedOf(List<SstFile> lost) {
         return readableState.stream()
-                .filter(layer -> lost.contains(layer.run()) && !shelf.files().isLocal(layer))
+                .filter(layer ->
+                        lost.contains(layer.run()) && !localFiles.files().isLocal(layer))
                 .map(SstView::run)
                 .toList();
     }
@@ -211,7 +212,7 @@ public final class RangeManifest {
 
     /** Whether the disk has all of it that there is room for. */
     public boolean isLocal() {
-        return isReadable() && readable.stream().allMatch(shelf::isInPlace);
+        return isReadable() && readable.stream().allMatch(localFiles::isInPlace);
     }
 
     public long bytes() {
@@ -282,12 +283,12 @@ public final class RangeManifest {
     }
 
     void oldestSpansFolded(List<SstView> runs) {
-        runs.forEach(layer -> shelf.hold(layer.run().name()));
+        runs.forEach(layer -> localFiles.hold(layer.run().name()));
         foldedFirst = stack(runs, foldedFirst);
     }
 
     private void releaseFoldedFirst() {
-        foldedFirst.forEach(layer -> shelf.release(layer.run().name()));
+        foldedFirst.forEach(layer -> localFiles.release(layer.run().name()));
         foldedFirst = List.of();
     }
 
@@ -386,7 +387,7 @@ public final class RangeManifest {
     private void update(@Nullable List<SstView> newFolded, List<SstView> newLayers) {
         List<SstView> before = readable;
         folded = newFolded;
-        layers = shelf.packed(newLayers);
+        layers = localFiles.packed(newLayers);
         byFamily = Stream.of(ColumnFamily.values())
                 .map(family -> newLayers.stream()
                         .filter(layer -> layer.run().family() == family)
@@ -397,8 +398,8 @@ public final class RangeManifest {
         readableState = readable.stream()
                 .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
                 .toList();
-        readable.forEach(layer -> shelf.hold(layer.run().name()));
-        before.forEach(layer -> shelf.release(layer.run().name()));
+        readable.forEach(layer -> localFiles.hold(layer.run().name()));
+        before.forEach(layer -> localFiles.release(layer.run().name()));
     }
 
     private boolean isAboveNextWorkingSet(SstView layer) {

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Spills {
     /** Each makes a miss dearer. */
-    private static final int MOST_KEPT = 32;
+    private static final int MAX_KEPT = 32;
 
-    private static final int MOST_WRITING = 2;
+    private static final int MAX_WRITING = 2;
     private static final int SPILLS_PER_MERGE = 4;
     private static final long RETRY_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -37,7 +37,7 @@ final class Spills {
 
     private final Loop loop;
     private final RangeManifest lineage;
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
     private final LongConsumer onReadable;
     private final Deque<Spill> writing = new ArrayDeque<>();
     private long begunThrough;
@@ -52,10 +52,10 @@ final class Spills {
     /** A merge reads it from its own thread. */
     private volatile boolean stopped;
 
-    Spills(Loop loop, RangeManifest lineage, LocalSstFiles shelf, LongConsumer onReadable) {
+    Spills(Loop loop, RangeManifest lineage, LocalSstFiles localFiles, LongConsumer onReadable) {
         this.loop = loop;
         this.lineage = lineage;
-        this.shelf = shelf;
+        this.localFiles = localFiles;
         this.onReadable = onReadable;
     }
 
@@ -73,8 +73,8 @@ final class Spills {
         if (failed
                 || stopped
                 || (lineage.hasInheritedSpans() && !(storeIsAway && lineage.isLocal()))
-                || writing.size() == MOST_WRITING
-                || lineage.spills().size() + writing.size() >= MOST_KEPT) {
+                || writing.size() == MAX_WRITING
+                || lineage.spills().size() + writing.size() >= MAX_KEPT) {
             return;
         }
         List<RangeManifest.Change> changes = lineage.recent().stream()
@@ -88,8 +88,8 @@ final class Spills {
         writing.add(spill);
         List<byte[]> sections =
                 changes.stream().map(RangeManifest.Change::groups).toList();
-        shelf.spill(
-                (name, family) -> shelf.files().fold(name, family, lineage.slice(), sections),
+        localFiles.spill(
+                (name, family) -> localFiles.files().fold(name, family, lineage.slice(), sections),
                 (runs, files) -> finishInOrder(spill, () -> {
                     take(spill, runs, files);
                     files.release();
@@ -133,13 +133,13 @@ final class Spills {
     private boolean leavesRoomForSpills(List<LocalBacklog.Spill> inputs) {
         long bytes =
                 LocalBacklog.runsOf(inputs).stream().mapToLong(SstView::bytes).sum();
-        return shelf.cache().hasRoomFor(bytes + MOST_WRITING * shelf.snapshotBytes());
+        return localFiles.cache().hasRoomFor(bytes + MAX_WRITING * localFiles.snapshotBytes());
     }
 
     private void merge(List<LocalBacklog.Spill> inputs) {
         merging = true;
-        Runnable releaseInputs = shelf.holdAll(LocalBacklog.runsOf(inputs));
-        shelf.spill(recipeOf(inputs), (runs, files) -> {
+        Runnable releaseInputs = localFiles.holdAll(LocalBacklog.runsOf(inputs));
+        localFiles.spill(recipeOf(inputs), (runs, files) -> {
             merging = false;
             if (runs.isPresent() && !stopped) {
                 lineage.spillsMerged(inputs, runs.get(), files);
@@ -152,7 +152,7 @@ final class Spills {
 
     /** Until a read or an upload has found it damaged. */
     boolean isIntact(LocalBacklog.Spill spill) {
-        return !spill.files().isAnyDamaged() && spill.runs().stream().allMatch(shelf.files()::isLocal);
+        return !spill.files().isAnyDamaged() && spill.runs().stream().allMatch(localFiles.files()::isLocal);
     }
 
     private SstDraft.Recipe recipeOf(List<LocalBacklog.Spill> inputs) {
@@ -160,7 +160,7 @@ final class Spills {
             List<SstView> layers = LocalBacklog.runsOf(inputs).stream()
                     .filter(layer -> layer.run().family() == family)
                     .toList();
-            return layers.isEmpty() ? Optional.empty() : shelf.files().merge(name, layers, false, () -> stopped);
+            return layers.isEmpty() ? Optional.empty() : localFiles.files().merge(name, layers, false, () -> stopped);
         };
     }
 

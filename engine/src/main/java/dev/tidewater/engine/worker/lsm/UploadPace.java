@@ -9,7 +9,7 @@ import java.time.Duration;
  * times the rate at which state changes is enough to keep up; the more runs wait to be merged, the faster it goes.
  */
 public final class UploadPace {
-    private static final double LEAST_BYTES_PER_SECOND = 8 << 20;
+    private static final double MIN_BYTES_PER_SECOND = 8 << 20;
     private static final double TIMES_RATE_OF_CHANGE = 8;
     private static final int USUAL_LAYERS = 10;
     private static final int LAYERS_PER_DOUBLING = 3;
@@ -21,7 +21,7 @@ public final class UploadPace {
     private double changedBytesPerSecond;
 
     /** Written on the loop and read by uploads. */
-    private volatile double nanosPerByte = 1e9 / LEAST_BYTES_PER_SECOND;
+    private volatile double nanosPerByte = 1e9 / MIN_BYTES_PER_SECOND;
 
     UploadPace(Ports ports) {
         this.ports = ports;
@@ -40,7 +40,7 @@ public final class UploadPace {
             periodStartNanos += elapsedNanos;
             periodBytes = 0;
         }
-        double rate = Math.max(LEAST_BYTES_PER_SECOND, TIMES_RATE_OF_CHANGE * changedBytesPerSecond);
+        double rate = Math.max(MIN_BYTES_PER_SECOND, TIMES_RATE_OF_CHANGE * changedBytesPerSecond);
         nanosPerByte =
                 urgent ? 0 : Math.scalb(1e9 / rate, -Math.max(0, mostLayers - USUAL_LAYERS) / LAYERS_PER_DOUBLING);
     }

@@ -21,9 +21,9 @@ final class WayBackKeeper {
     private static final int SEPARATE_SPANS = 4;
 
     /** Every restatement has them all, so at this many of its own they are joined in pairs. */
-    private static final int MOST_SPANS = 256;
+    private static final int MAX_SPANS = 256;
 
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
     private final TopicId journalId;
     private final List<Span> spans = new ArrayList<>();
     private @Nullable List<SstView> seen;
@@ -38,8 +38,8 @@ final class WayBackKeeper {
 
     private boolean frozen;
 
-    WayBackKeeper(Checkpoint start, LocalSstFiles shelf, TopicId journalId) {
-        this.shelf = shelf;
+    WayBackKeeper(Checkpoint start, LocalSstFiles localFiles, TopicId journalId) {
+        this.localFiles = localFiles;
         this.journalId = journalId;
         start.wayBack().filter(way -> way.journalId().equals(journalId)).ifPresent(way -> {
             begin(way.seenLayers(start.layers()));
@@ -58,7 +58,7 @@ final class WayBackKeeper {
             begin(WayBack.stateOf(present));
         }
         version++;
-        settledBelow = shelf.firstUnfinished();
+        settledBelow = localFiles.firstUnfinished();
         spans.addAll(folded);
     }
 
@@ -67,7 +67,7 @@ final class WayBackKeeper {
         beforeChange(present, List.of());
         if (spans.size() >= SEPARATE_SPANS
                 && spans.getLast().epoch().equals(own.epoch())
-                && lastSpanBytes + bytes <= shelf.snapshotBytes() << halvings) {
+                && lastSpanBytes + bytes <= localFiles.snapshotBytes() << halvings) {
             spans.add(spans.removeLast().extendedTo(own.lastCommit()));
             lastSpanBytes += bytes;
         } else {
@@ -80,7 +80,7 @@ final class WayBackKeeper {
     private void halveIfMany(Epoch epoch) {
         int inherited =
                 (int) spans.stream().filter(span -> !span.epoch().equals(epoch)).count();
-        if (spans.size() - inherited > MOST_SPANS) {
+        if (spans.size() - inherited > MAX_SPANS) {
             for (int i = inherited; i + 2 < spans.size(); i++) {
                 spans.set(i, spans.get(i).extendedTo(spans.remove(i + 1).lastCommit()));
             }
@@ -97,7 +97,7 @@ final class WayBackKeeper {
         }
         seenVersion = way.version();
         halvings = 0;
-        shelf.stopSparing(sparedFrom);
+        localFiles.stopSparing(sparedFrom);
         if (seenVersion == version) {
             seen = null;
             spans.clear();
@@ -105,7 +105,7 @@ final class WayBackKeeper {
         }
         seen = layers;
         sparedFrom = way.runsSettledBelow();
-        shelf.spareFrom(sparedFrom);
+        localFiles.spareFrom(sparedFrom);
         // A span that has grown since stays whole. It does no harm to apply changes again, as long as all later ones
         // follow.
         while (!spans.isEmpty() && way.spans().contains(spans.getFirst())) {
@@ -117,17 +117,17 @@ final class WayBackKeeper {
     /** From now on it stays as it is. */
     void freeze() {
         if (seen != null && !frozen) {
-            shelf.stopSparing(sparedFrom);
+            localFiles.stopSparing(sparedFrom);
         }
         frozen = true;
     }
 
     private void begin(List<SstView> layers) {
         seen = layers;
-        settledBelow = shelf.firstUnfinished();
+        settledBelow = localFiles.firstUnfinished();
         sparedFrom = settledBelow;
         if (!frozen) {
-            shelf.spareFrom(sparedFrom);
+            localFiles.spareFrom(sparedFrom);
         }
     }
 
@@ -138,6 +138,6 @@ final class WayBackKeeper {
                 .collect(Collectors.toSet());
         return layers.stream()
                 .map(SstView::run)
-                .allMatch(run -> roots.contains(run) || shelf.isOwnFrom(sparedFrom, run));
+                .allMatch(run -> roots.contains(run) || localFiles.isOwnFrom(sparedFrom, run));
     }
 }

@@ -15,11 +15,11 @@ import java.util.stream.IntStream;
  */
 final class HotKeys {
     private static final int SLOTS = 64;
-    private static final int MOST_REPORTED = 4;
-    private static final int LEAST_PERCENT = 2;
+    private static final int MAX_REPORTED = 4;
+    private static final int MIN_PERCENT = 2;
 
     /** With fewer samples than this, a key may only have been lucky. */
-    private static final int LEAST_SAMPLES = 16;
+    private static final int MIN_SAMPLES = 16;
 
     private final long[] identities = new long[SLOTS];
     private final long[] counts = new long[SLOTS];
@@ -29,7 +29,7 @@ final class HotKeys {
 
     private final int[] samples = new int[SLOTS];
     private final Range[] ranges = new Range[SLOTS];
-    private final byte[][] keys = new byte[SLOTS][Vitals.MOST_KEY_BYTES];
+    private final byte[][] keys = new byte[SLOTS][Vitals.MAX_KEY_BYTES];
     private final int[] keyLengths = new int[SLOTS];
 
     /** @param events how many events the sample stands for */
@@ -38,7 +38,7 @@ final class HotKeys {
         int slot = slotFor(identity);
         if (identities[slot] != identity || samples[slot] == 0) {
             Records records = batch.records();
-            keyLengths[slot] = Math.clamp(records.keyLengths()[index], 0, Vitals.MOST_KEY_BYTES);
+            keyLengths[slot] = Math.clamp(records.keyLengths()[index], 0, Vitals.MAX_KEY_BYTES);
             if (keyLengths[slot] > 0) {
                 System.arraycopy(records.data(), records.keyStarts()[index], keys[slot], 0, keyLengths[slot]);
             }
@@ -56,11 +56,11 @@ final class HotKeys {
     List<Vitals.HotKey> drain(double seconds) {
         long total = Arrays.stream(counts).sum();
         List<Vitals.HotKey> hottest = IntStream.range(0, SLOTS)
-                .filter(slot -> samples[slot] >= LEAST_SAMPLES && earned[slot] * 100 >= total * LEAST_PERCENT)
+                .filter(slot -> samples[slot] >= MIN_SAMPLES && earned[slot] * 100 >= total * MIN_PERCENT)
                 .mapToObj(slot -> new Vitals.HotKey(
                         ranges[slot], Arrays.copyOf(keys[slot], keyLengths[slot]), Math.round(earned[slot] / seconds)))
                 .sorted(Comparator.comparingLong(Vitals.HotKey::eventsPerSecond).reversed())
-                .limit(MOST_REPORTED)
+                .limit(MAX_REPORTED)
                 .toList();
         Arrays.fill(counts, 0);
         Arrays.fill(samples, 0);

@@ -31,7 +31,7 @@ public final class LatencyLog {
         PUBLISH
     }
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Loop loop;
     private final Sampler sampler;
     private final long[] longestNanos = new long[Stage.values().length];
@@ -40,10 +40,10 @@ public final class LatencyLog {
     private long missesAtStart;
     private long stoppingMissesAtStart;
 
-    public LatencyLog(TermContext facilities) {
-        this.facilities = facilities;
-        this.loop = facilities.ports().loop();
-        this.sampler = new Sampler(loop, facilities.tally(), facilities.features());
+    public LatencyLog(TermContext termContext) {
+        this.termContext = termContext;
+        this.loop = termContext.ports().loop();
+        this.sampler = new Sampler(loop, termContext.counters(), termContext.features());
         this.startNanos = loop.nanos();
     }
 
@@ -52,7 +52,7 @@ public final class LatencyLog {
     }
 
     public void waited(Stage stage, long nanos) {
-        facilities.tally().stoppingMisses += stage == Stage.MISS ? 1 : 0;
+        termContext.counters().stoppingMisses += stage == Stage.MISS ? 1 : 0;
         longestNanos[stage.ordinal()] = Math.max(longestNanos[stage.ordinal()], nanos);
     }
 
@@ -60,22 +60,22 @@ public final class LatencyLog {
         if (loop.nanos() - startNanos < PERIOD_NANOS) {
             return;
         }
-        TermCounters tally = facilities.tally();
+        TermCounters counters = termContext.counters();
         if (LOG.isDebugEnabled()) {
             LOG.debug(
                     "{} events, {} misses of which {} held a range up, {} MiB cached, transfer at {} MiB/s; longest waits in ms: {}",
-                    tally.events - eventsAtStart,
-                    tally.misses - missesAtStart,
-                    tally.stoppingMisses - stoppingMissesAtStart,
-                    facilities.memory().usedBytes() >> 20,
-                    facilities.pacer().recentBytesPerSecond() >> 20,
+                    counters.events - eventsAtStart,
+                    counters.misses - missesAtStart,
+                    counters.stoppingMisses - stoppingMissesAtStart,
+                    termContext.memory().usedBytes() >> 20,
+                    termContext.throttle().recentBytesPerSecond() >> 20,
                     Arrays.stream(Stage.values()).map(this::describe).collect(Collectors.joining(", ")));
         }
         Arrays.fill(longestNanos, 0);
-        stoppingMissesAtStart = tally.stoppingMisses;
+        stoppingMissesAtStart = counters.stoppingMisses;
         startNanos = loop.nanos();
-        eventsAtStart = tally.events;
-        missesAtStart = tally.misses;
+        eventsAtStart = counters.events;
+        missesAtStart = counters.misses;
     }
 
     private String describe(Stage stage) {

@@ -28,14 +28,14 @@ public final class Sampler {
     private static final long HOT_KEY_PERIOD_NANOS = Duration.ofSeconds(4).toNanos();
     private static final int SAMPLES_PER_PERIOD = 1024;
     private static final int LONGEST_STRIDE = 1 << 14;
-    private static final int MOST_REJECTS = 3;
+    private static final int MAX_REJECTS = 3;
     private static final int LONGEST_REASON = 200;
 
     /** The samples of one commit: each is a timestamp, a number of events, and the index of a stage's meter. */
     private record Sealed(long[] samples, List<Vitals.Reject> rejects) {}
 
     private final Loop loop;
-    private final TermCounters tally;
+    private final TermCounters counters;
     private final FeatureGate features;
     private final List<StageMeter> stages = new ArrayList<>();
     private final HotKeys hotKeys = new HotKeys();
@@ -65,10 +65,10 @@ public final class Sampler {
     private final Histogram latency = new Histogram();
     private final Histogram commitLatency = new Histogram();
 
-    Sampler(Loop loop, TermCounters tally, FeatureGate features) {
+    Sampler(Loop loop, TermCounters counters, FeatureGate features) {
         this.features = features;
         this.loop = loop;
-        this.tally = tally;
+        this.counters = counters;
         this.periodStartNanos = loop.nanos();
         this.hotKeysStartNanos = periodStartNanos;
     }
@@ -105,10 +105,10 @@ public final class Sampler {
     }
 
     public void onRejected(Range range, Records records, int index, String reason) {
-        if (rejectsNoted < MOST_REJECTS) {
+        if (rejectsNoted < MAX_REJECTS) {
             rejectsNoted++;
             int start = records.keyStarts()[index];
-            int length = Math.min(records.keyLengths()[index], Vitals.MOST_KEY_BYTES);
+            int length = Math.min(records.keyLengths()[index], Vitals.MAX_KEY_BYTES);
             draftRejects.add(new Vitals.Reject(
                     loop.wallMillis(),
                     range,
@@ -136,7 +136,7 @@ public final class Sampler {
             periodLatency.add(now - commit.samples()[i], commit.samples()[i + 1]);
             stages.get((int) commit.samples()[i + 2]).latency.add(now - commit.samples()[i], commit.samples()[i + 1]);
         }
-        commit.rejects().stream().limit(MOST_REJECTS - periodRejects.size()).forEach(periodRejects::add);
+        commit.rejects().stream().limit(MAX_REJECTS - periodRejects.size()).forEach(periodRejects::add);
     }
 
     /** Ends the period and returns its figures, if it has lasted long enough. */
@@ -153,8 +153,8 @@ public final class Sampler {
         List<Vitals.OfStage> ofStages =
                 stages.stream().flatMap(meter -> meter.drain(seconds).stream()).toList();
         Vitals vitals = new Vitals(
-                Math.round((tally.events - eventsAtStart) / seconds),
-                Math.round((tally.movedBytes - movedBytesAtStart) / seconds),
+                Math.round((counters.events - eventsAtStart) / seconds),
+                Math.round((counters.movedBytes - movedBytesAtStart) / seconds),
                 behindMillis,
                 periodLatency.drain(),
                 hottest,
@@ -169,8 +169,8 @@ public final class Sampler {
         periodRejects.clear();
         rejectsNoted = 0;
         periodStartNanos = now;
-        eventsAtStart = tally.events;
-        movedBytesAtStart = tally.movedBytes;
+        eventsAtStart = counters.events;
+        movedBytesAtStart = counters.movedBytes;
         return Optional.of(vitals);
     }
 

@@ -23,7 +23,7 @@ final class LayerRoute {
 
     private record Asked(Source source, long sinceNanos, Runnable again) {}
 
-    private final MigrationThrottle pacer;
+    private final MigrationThrottle throttle;
     private final SourceRelief relief;
     private final PreviousOwners sources;
     private final SstView layer;
@@ -37,13 +37,13 @@ final class LayerRoute {
 
     /** @param isUrgent whether most of the range's events wait for this layer */
     LayerRoute(
-            TermContext facilities,
+            TermContext termContext,
             PreviousOwners sources,
             SstView layer,
             BooleanSupplier isStoreOnly,
             BooleanSupplier isUrgent) {
-        this.pacer = facilities.pacer();
-        this.relief = pacer.relief();
+        this.throttle = termContext.throttle();
+        this.relief = throttle.relief();
         this.sources = sources;
         this.layer = layer;
         this.isStoreOnly = isStoreOnly;
@@ -72,7 +72,7 @@ final class LayerRoute {
         unanswered.add(asked);
         Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length(), isAwaited);
         sources.askInBulk(source, request, Response.Bytes.class, ended, answer -> {
-            answer.flatMap(Response.Bytes::leavesInMillis).ifPresent(pacer::onSourceLeaving);
+            answer.flatMap(Response.Bytes::leavesInMillis).ifPresent(throttle::onSourceLeaving);
             answer.filter(Response.Bytes::isBusy).ifPresent(_ -> relief.spare(source.address()));
             if (!unanswered.remove(asked)) {
                 return;
@@ -93,7 +93,7 @@ final class LayerRoute {
         for (Asked asked : List.copyOf(unanswered)) {
             if (relief.nowNanos() - asked.sinceNanos() >= OVERDUE_NANOS
                     && maySpare()
-                    && (isAwaited || pacer.isBehindItsPace() || isUrgent.getAsBoolean())
+                    && (isAwaited || throttle.isBehindItsPace() || isUrgent.getAsBoolean())
                     && relief.spare(asked.source().address())) {
                 unanswered.remove(asked);
                 asked.again().run();
@@ -112,7 +112,7 @@ final class LayerRoute {
     }
 
     private boolean maySpare() {
-        return pacer.maySpareSources() || isUrgent.getAsBoolean();
+        return throttle.maySpareSources() || isUrgent.getAsBoolean();
     }
 
     private Stream<Source> holders() {

@@ -34,29 +34,29 @@ public final class MigrationSource {
 
     private static final int LARGEST_PIECE_BYTES = 16 << 20;
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Function<Epoch, Optional<RangeState>> closedEpochs;
     private long sendingFromMemoryUntilNanos = Long.MIN_VALUE;
 
     /** @param closedEpochs finds an epoch only once its release counts, so that nothing uncommitted leaves */
-    public MigrationSource(TermContext facilities, Function<Epoch, Optional<RangeState>> closedEpochs) {
-        this.facilities = facilities;
+    public MigrationSource(TermContext termContext, Function<Epoch, Optional<RangeState>> closedEpochs) {
+        this.termContext = termContext;
         this.closedEpochs = closedEpochs;
     }
 
     /** Whether a new owner has lately asked for recent changes or a working set. That set's read-ahead comes at leisure, and does not count. */
     public boolean isSendingFromMemory() {
-        return facilities.ports().loop().nanos() < sendingFromMemoryUntilNanos;
+        return termContext.ports().loop().nanos() < sendingFromMemoryUntilNanos;
     }
 
     public void serve(Request.OfSource request, Consumer<Response> reply) {
         if (request instanceof Request.ReadSpan
                 || (request instanceof Request.ReadWorkingSet read
                         && !read.pass().equals(Optional.of(Pass.REST)))) {
-            sendingFromMemoryUntilNanos = facilities.ports().loop().nanos()
-                    + facilities.settings().failureTimeout().toNanos();
+            sendingFromMemoryUntilNanos = termContext.ports().loop().nanos()
+                    + termContext.settings().failureTimeout().toNanos();
         }
-        MigrationThrottle pacer = facilities.pacer();
+        MigrationThrottle throttle = termContext.throttle();
         switch (request) {
             case Request.Fetch fetch ->
                 with(
@@ -79,14 +79,14 @@ public final class MigrationSource {
                 reply.accept(
                         new Response.Declined("no copy of " + read.layer().run().name()));
             case Request.ReadRun read ->
-                pacer.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> readRun(read, reply));
+                throttle.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> readRun(read, reply));
         }
     }
 
     private void givePiece(CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
-        MigrationThrottle pacer = facilities.pacer();
-        Consumer<Response> charged = reply.andThen(given -> pacer.chargeFor(rank, given));
-        pacer.answer(
+        MigrationThrottle throttle = termContext.throttle();
+        Consumer<Response> charged = reply.andThen(given -> throttle.chargeFor(rank, given));
+        throttle.answer(
                 rank,
                 MigrationThrottle.UNKNOWN_BYTES,
                 () -> with(epoch, reply, state -> charged.accept(piece.apply(state))));
@@ -108,7 +108,7 @@ public final class MigrationSource {
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
                     Response.Pages all = new Response.Pages(List.copyOf(answers.values()));
-                    facilities.pacer().onMissesAnswered(all);
+                    termContext.throttle().onMissesAnswered(all);
                     reply.accept(all);
                 }
             });
@@ -143,7 +143,7 @@ public final class MigrationSource {
         long bytes = 0;
         for (RangeManifest.Change change : state.lineage().recent()) {
             if (change.commit() >= read.fromCommit()) {
-                if (bytes >= facilities.settings().transferChunkBytes()) {
+                if (bytes >= termContext.settings().transferChunkBytes()) {
                     return new Response.Sections(sections, change.commit());
                 }
                 sections.add(Groups.within(read.span().slice(), change.groups()));
@@ -159,7 +159,7 @@ public final class MigrationSource {
                 .exportWorkingSet(
                         read.slice(),
                         Math.max(0, read.position()),
-                        facilities.settings().transferChunkBytes(),
+                        termContext.settings().transferChunkBytes(),
                         hash -> state.ancestry().isStillAsInAny(read.held(), hash) ? 0 : WORKING_SET_BYTES_PER_KEY,
                         partOf(read),
                         keys);
@@ -176,16 +176,16 @@ public final class MigrationSource {
         return read.position() >= 0
                 && read.length() >= 0
                 && read.length() <= LARGEST_PIECE_BYTES
-                && facilities.shelf().files().isLocal(read.layer());
+                && termContext.localFiles().files().isLocal(read.layer());
     }
 
     private boolean isBusy() {
-        return facilities.features().has(Feature.BUSY_SOURCES)
-                && facilities.pacer().isBusy();
+        return termContext.features().has(Feature.BUSY_SOURCES)
+                && termContext.throttle().isBusy();
     }
 
     private void readRun(Request.ReadRun read, Consumer<Response> reply) {
-        Ports ports = facilities.ports();
+        Ports ports = termContext.ports();
         ports.tasks()
                 .submit(
                         Tasks.Kind.UPKEEP,
@@ -194,7 +194,7 @@ public final class MigrationSource {
                                 switch (result) {
                                     case Result.Ok<byte[]>(byte[] bytes) ->
                                         new Response.Bytes(
-                                                bytes, facilities.pacer().leavesInMillis(), isBusy());
+                                                bytes, termContext.throttle().leavesInMillis(), isBusy());
                                     case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
                                 }));
     }

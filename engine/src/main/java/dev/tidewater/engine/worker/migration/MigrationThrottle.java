@@ -36,7 +36,7 @@ public final class MigrationThrottle {
     /** The move's pace, and that of the briefs, must be within reach though sources are busy, and so slow to answer. */
     private static final double SECONDS_IN_FLIGHT_AT_PACE = 0.06;
 
-    private static final int LEAST_PIECES_IN_FLIGHT = 2;
+    private static final int MIN_PIECES_IN_FLIGHT = 2;
 
     /** A piece that takes longer is waiting at a source that yields, and must not keep other sources from being asked. */
     private static final long MAX_FLIGHT_NANOS = Duration.ofMillis(100).toNanos();
@@ -299,7 +299,7 @@ public final class MigrationThrottle {
                 ? rate.bytesPerSecondOf(rank)
                 : Math.min(rate.bytesPerSecond(), pace.wanted());
         long bytes = flights.values().stream().mapToLong(Flight::bytes).sum();
-        return bytes < (long) LEAST_PIECES_IN_FLIGHT * usualBytes()
+        return bytes < (long) MIN_PIECES_IN_FLIGHT * usualBytes()
                 || bytes < SECONDS_IN_FLIGHT * rate.bytesPerSecond()
                 || bytes < SECONDS_IN_FLIGHT_AT_PACE * dueBytesPerSecond;
     }

@@ -21,7 +21,7 @@ import java.util.function.IntFunction;
  * the first answer counts. A source that recovers is asked again for all that is still open.
  */
 final class OnDemandFetcher {
-    private static final int MOST_QUERIES = 256;
+    private static final int MAX_QUERIES = 256;
 
     /** A message is read, sent and taken in as a whole. Only small ones let those three steps overlap. */
     private static final int BYTES_PER_MESSAGE = 128 << 10;
@@ -34,7 +34,7 @@ final class OnDemandFetcher {
         long expectedBytes;
     }
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Loop loop;
     private final PreviousOwners sources;
     private final IntFunction<Optional<Source>> sourceOfHash;
@@ -48,17 +48,17 @@ final class OnDemandFetcher {
     private long nextSendNanos;
     private boolean isSendDue;
 
-    OnDemandFetcher(TermContext facilities, PreviousOwners sources, IntFunction<Optional<Source>> sourceOfHash) {
-        this.facilities = facilities;
-        this.loop = facilities.ports().loop();
+    OnDemandFetcher(TermContext termContext, PreviousOwners sources, IntFunction<Optional<Source>> sourceOfHash) {
+        this.termContext = termContext;
+        this.loop = termContext.ports().loop();
         this.sources = sources;
         this.sourceOfHash = sourceOfHash;
-        this.hedges = new HedgedReads(loop, facilities.ports().witness(), unsent);
+        this.hedges = new HedgedReads(loop, termContext.ports().witness(), unsent);
         this.nextSendNanos = loop.nanos();
     }
 
     void fetch(RemoteMiss miss) {
-        facilities.tally().firstTouchFetches++;
+        termContext.counters().firstTouchFetches++;
         miss.sinceNanos = loop.nanos();
         enqueue(miss);
     }
@@ -114,7 +114,7 @@ final class OnDemandFetcher {
             batch.misses.add(miss);
             batch.expectedBytes += unsent.expectedBytes(miss);
             window.onAsked(unsent.expectedBytes(miss));
-            if (batch.misses.size() == MOST_QUERIES || batch.expectedBytes >= BYTES_PER_MESSAGE) {
+            if (batch.misses.size() == MAX_QUERIES || batch.expectedBytes >= BYTES_PER_MESSAGE) {
                 send(source.get(), batch);
                 batches.remove(source.get());
             }
@@ -136,7 +136,7 @@ final class OnDemandFetcher {
             if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
                 onAnswered(source, batch, answer.get(), loop.nanos() - sentNanos);
             } else {
-                facilities.ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
+                termContext.ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
                 sources.avoid(source);
                 misses.forEach(unsent::add);
             }
@@ -150,10 +150,10 @@ final class OnDemandFetcher {
         window.onAnswered(batch.expectedBytes, tookNanos);
         long waitedNanos = loop.nanos() - batch.misses.getLast().sinceNanos;
         boolean wasQueued = window.showsAQueue(waitedNanos);
-        MigrationThrottle pacer = facilities.pacer();
-        pacer.relief().onFetched(source.address(), wasQueued);
-        boolean sendsFiles = !(pacer.maySpareSources() && pacer.relief().isSpared(source.address()));
-        pacer.onFetched(answer, wasQueued && sendsFiles);
+        MigrationThrottle throttle = termContext.throttle();
+        throttle.relief().onFetched(source.address(), wasQueued);
+        boolean sendsFiles = !(throttle.maySpareSources() && throttle.relief().isSpared(source.address()));
+        throttle.onFetched(answer, wasQueued && sendsFiles);
         for (int i = 0; i < batch.misses.size(); i++) {
             take(batch.misses.get(i), answer.packedKeys().get(i));
         }

@@ -31,7 +31,7 @@ final class PreviousOwners {
 
     private static final Duration BETWEEN_PINGS = Duration.ofMillis(100);
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final Set<Epoch> predecessors;
     private final Map<Epoch, Long> avoidedUntilNanos = new HashMap<>();
     private final Set<Epoch> doubted = new HashSet<>();
@@ -40,9 +40,9 @@ final class PreviousOwners {
     private List<Source> sources;
     private boolean closed;
 
-    PreviousOwners(TermContext facilities, Grant grant, Runnable onRecovery) {
+    PreviousOwners(TermContext termContext, Grant grant, Runnable onRecovery) {
         this.onRecovery = onRecovery;
-        this.facilities = facilities;
+        this.termContext = termContext;
         this.predecessors =
                 grant.predecessors().stream().map(Grant.Predecessor::epoch).collect(Collectors.toSet());
         this.sources = grant.sources();
@@ -68,7 +68,7 @@ final class PreviousOwners {
     private boolean isUsable(Source source) {
         Long avoidedUntil = avoidedUntilNanos.get(source.epoch());
         return !doubted.contains(source.epoch())
-                && (avoidedUntil == null || facilities.ports().loop().nanos() >= avoidedUntil);
+                && (avoidedUntil == null || termContext.ports().loop().nanos() >= avoidedUntil);
     }
 
     /** Only the epochs just before this one have the very state that it started from. */
@@ -102,12 +102,12 @@ final class PreviousOwners {
             LOG.info("{} cannot serve {}, so the journal and the store stand in", source.address(), source.range());
             avoidedUntilNanos.put(
                     source.epoch(),
-                    nanosAfter(facilities.settings().failureTimeout().multipliedBy(2)));
+                    nanosAfter(termContext.settings().failureTimeout().multipliedBy(2)));
         }
     }
 
     private void doubt(Source source) {
-        if (facilities.ports().loop().nanos() < onProbationUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE)) {
+        if (termContext.ports().loop().nanos() < onProbationUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE)) {
             // Its pings prove nothing: it may be its disk that hangs, or the other lane.
             avoid(source);
         }
@@ -118,21 +118,21 @@ final class PreviousOwners {
                     source.range());
             pingLater(source);
         }
-        facilities.ports().loop().schedule(0, () -> facilities.exchange().giveUpOn(source.address()));
+        termContext.ports().loop().schedule(0, () -> termContext.exchange().giveUpOn(source.address()));
     }
 
     private void pingLater(Source source) {
-        facilities.ports().loop().schedule(BETWEEN_PINGS, () -> {
+        termContext.ports().loop().schedule(BETWEEN_PINGS, () -> {
             if (closed || !sources.contains(source)) {
                 doubted.remove(source.epoch());
                 return;
             }
-            Request.Greet ping = new Request.Greet(facilities.exchange().address());
-            facilities
+            Request.Greet ping = new Request.Greet(termContext.exchange().address());
+            termContext
                     .exchange()
                     .call(
                             source.address(),
-                            facilities.instance(),
+                            termContext.instance(),
                             ping,
                             Response.Ready.class,
                             urgentTimeout(),
@@ -148,22 +148,22 @@ final class PreviousOwners {
     private void onPingAnswered(Source source) {
         doubted.remove(source.epoch());
         onProbationUntilNanos.put(
-                source.epoch(), nanosAfter(bulkTimeout(facilities.settings()).multipliedBy(2)));
+                source.epoch(), nanosAfter(bulkTimeout(termContext.settings()).multipliedBy(2)));
         if (!closed) {
             onRecovery.run();
         }
     }
 
     private long nanosAfter(Duration time) {
-        return facilities.ports().loop().nanos() + time.toNanos();
+        return termContext.ports().loop().nanos() + time.toNanos();
     }
 
     private Duration urgentTimeout() {
-        return facilities.settings().failureTimeout().dividedBy(2);
+        return termContext.settings().failureTimeout().dividedBy(2);
     }
 
     /**
-     * Asks for one piece of a background transfer, whose size is not known, when the pacer allows.
+     * Asks for one piece of a background transfer, whose size is not known, when the throttle allows.
      *
      * @param isWanted is asked when the piece's turn comes, since the range may have moved on by then
      * @param onUnwanted runs instead of {@code then}
@@ -176,9 +176,9 @@ final class PreviousOwners {
             BooleanSupplier isWanted,
             Runnable onUnwanted,
             Consumer<Optional<T>> then) {
-        MigrationThrottle pacer = facilities.pacer();
-        Consumer<Optional<T>> charge = piece -> piece.ifPresent(it -> pacer.chargeFor(rank, it));
-        pacer.ask(() -> rank, MigrationThrottle.UNKNOWN_BYTES, ended -> {
+        MigrationThrottle throttle = termContext.throttle();
+        Consumer<Optional<T>> charge = piece -> piece.ifPresent(it -> throttle.chargeFor(rank, it));
+        throttle.ask(() -> rank, MigrationThrottle.UNKNOWN_BYTES, ended -> {
             if (isWanted.getAsBoolean()) {
                 askInBulk(source, request, answer, ended, charge.andThen(then));
             } else {
@@ -200,7 +200,7 @@ final class PreviousOwners {
             then.accept(Optional.empty());
             return;
         }
-        ask(source, request, answer, bulkTimeout(facilities.settings()), ended, then);
+        ask(source, request, answer, bulkTimeout(termContext.settings()), ended, then);
     }
 
     <T extends Response> void askUrgently(
@@ -215,7 +215,7 @@ final class PreviousOwners {
             Duration timeout,
             Runnable ended,
             Consumer<Optional<T>> then) {
-        facilities.exchange().call(source.address(), facilities.instance(), request, answer, timeout, result -> {
+        termContext.exchange().call(source.address(), termContext.instance(), request, answer, timeout, result -> {
             ended.run();
             if (closed) {
                 return;

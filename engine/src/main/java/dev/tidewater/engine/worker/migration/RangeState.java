@@ -48,17 +48,17 @@ public final class RangeState {
         @Override
         public boolean isSurelyAbsent(byte[] key, byte[] name) {
             return lineage.isReadable()
-                    && facilities.shelf().files().isSurelyAbsent(lineage.readableState(), key, name);
+                    && termContext.localFiles().files().isSurelyAbsent(lineage.readableState(), key, name);
         }
     }
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final RangeManifest lineage;
     private final RangeCache cache;
     private final Prefetches prefetches;
     private final LsmMaintenance upkeep;
     private final Ancestry ancestry;
-    private final Homecoming homecoming;
+    private final LocalCacheReuse homecoming;
     private final PreviousOwners sources;
     private final OnDemandFetcher firstTouch;
     private final WorkingSetCopy workingSet;
@@ -66,7 +66,7 @@ public final class RangeState {
     private final SstCopy runs;
     private final Backoff readBackoff;
     private final OpenFetches openFetches = new OpenFetches();
-    private final Lateness lateness = new Lateness();
+    private final StateWaitTracker lateness = new StateWaitTracker();
     private @Nullable SpanCopy spanCopy;
     private List<Runnable> parkedLoads = new ArrayList<>();
     private @Nullable Boolean awaitsWorkingSet;
@@ -80,7 +80,7 @@ public final class RangeState {
 
     /** @param frozenCopies finds this term's closed epochs */
     public RangeState(
-            TermContext facilities,
+            TermContext termContext,
             Checkpoint start,
             Grant grant,
             List<Checkpoint> closings,
@@ -88,19 +88,19 @@ public final class RangeState {
             Function<Epoch, Optional<RangeState>> frozenCopies,
             Runnable onLineageChanged) {
         this.ancestry = new Ancestry(grant, closings);
-        this.facilities = facilities;
-        this.lineage = new RangeManifest(start, facilities.admission(), facilities.shelf());
-        this.cache = new RangeCache(facilities.memory(), new Misses());
+        this.termContext = termContext;
+        this.lineage = new RangeManifest(start, termContext.admission(), termContext.localFiles());
+        this.cache = new RangeCache(termContext.memory(), new Misses());
         this.prefetches = new Prefetches(
                 cache,
                 hash -> local || mayHaveLocally(hash),
-                () -> facilities.pacer().takePrefetchTurn());
+                () -> termContext.throttle().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
-                facilities.ports(),
-                facilities.settings(),
+                termContext.ports(),
+                termContext.settings(),
                 lineage,
-                facilities.shelf(),
-                facilities.tally(),
+                termContext.localFiles(),
+                termContext.counters(),
                 new LsmMaintenance.Listener() {
                     @Override
                     public void onSnapshot(long throughCommit) {
@@ -113,20 +113,20 @@ public final class RangeState {
                         onLineageChanged.run();
                     }
                 });
-        this.homecoming = new Homecoming(facilities.ports(), ancestry, cache, frozenCopies);
-        this.sources = new PreviousOwners(facilities, grant, this::retryLoads);
-        this.firstTouch = new OnDemandFetcher(facilities, sources, this::sourceFor);
-        this.workingSet = new WorkingSetCopy(facilities, sources, ancestry, lineage.slice(), cache);
-        this.restore = new WorkingSetRestore(facilities, lineage, cache, workingSet);
-        this.runs = new SstCopy(facilities, sources, lineage, restore);
-        this.readBackoff = new Backoff(facilities.ports().loop());
+        this.homecoming = new LocalCacheReuse(termContext.ports(), ancestry, cache, frozenCopies);
+        this.sources = new PreviousOwners(termContext, grant, this::retryLoads);
+        this.firstTouch = new OnDemandFetcher(termContext, sources, this::sourceFor);
+        this.workingSet = new WorkingSetCopy(termContext, sources, ancestry, lineage.slice(), cache);
+        this.restore = new WorkingSetRestore(termContext, lineage, cache, workingSet);
+        this.runs = new SstCopy(termContext, sources, lineage, restore);
+        this.readBackoff = new Backoff(termContext.ports().loop());
         this.local = lineage.isLocal();
-        if (start.layers().stream().anyMatch(facilities.shelf().files()::isLocal)) {
-            facilities.ports().witness().saw(CoverageMark.RUN_REUSED_BY_NAME);
+        if (start.layers().stream().anyMatch(termContext.localFiles().files()::isLocal)) {
+            termContext.ports().witness().saw(CoverageMark.RUN_REUSED_BY_NAME);
         }
         if (!start.spans().isEmpty()) {
             spanCopy = SpanCopy.start(
-                    facilities,
+                    termContext,
                     sources,
                     start.spans(),
                     span -> sources.usable()
@@ -243,7 +243,7 @@ public final class RangeState {
 
     /** Hears that the range's next event, which was read so long ago, is waiting for a miss. */
     public void onEventWaiting(long ageNanos) {
-        if (local || !facilities.pacer().isLateForState(ageNanos)) {
+        if (local || !termContext.throttle().isLateForState(ageNanos)) {
             return;
         }
         lateness.onLate(ageNanos);
@@ -278,11 +278,11 @@ public final class RangeState {
         }
         if (!local
                 && !isServed()
-                && facilities.pacer().isCheaperToCopy(facilities.runLoads().waitingForStore())) {
+                && termContext.throttle().isCheaperToCopy(termContext.runLoads().waitingForStore())) {
             runs.awaitAll();
         }
-        if (parkedLoads.size() + facilities.runLoads().waitingForStore() >= MANY_LOADS) {
-            facilities.pacer().hurryLostWorkingSets();
+        if (parkedLoads.size() + termContext.runLoads().waitingForStore() >= MANY_LOADS) {
+            termContext.throttle().hurryLostWorkingSets();
         }
         restore.startIfReady();
         retryLoads();
@@ -292,7 +292,7 @@ public final class RangeState {
             }
             runs.resume();
             prefetches.catchUp();
-            if (!facilities.pacer().isPressed()) {
+            if (!termContext.throttle().isPressed()) {
                 upkeep.mergeIfDue();
             }
         }
@@ -346,7 +346,7 @@ public final class RangeState {
         Consumer<List<Page>> loaded = pages -> {
             readBackoff.succeeded();
             if (!pages.isEmpty() && pages.getFirst().cells().length == 0) {
-                facilities.ports().witness().saw(CoverageMark.ABSENCE_CACHED);
+                termContext.ports().witness().saw(CoverageMark.ABSENCE_CACHED);
             }
             then.accept(pages);
         };
@@ -354,11 +354,11 @@ public final class RangeState {
         if (!local && cache.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
-            facilities.ports().witness().saw(mark);
+            termContext.ports().witness().saw(mark);
         }
         if (isRemote) {
             if (frozen) {
-                facilities.ports().witness().saw(CoverageMark.FETCH_FORWARDED);
+                termContext.ports().witness().saw(CoverageMark.FETCH_FORWARDED);
             }
             RemoteMiss.Fallback fallback =
                     (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
@@ -407,13 +407,13 @@ public final class RangeState {
 
     /** Keys land one after another as the files are copied, and a worker that is back may have had them all along. */
     private boolean mayHaveLocally(int hash) {
-        return lineage.isReadable() && facilities.shelf().files().mayHaveLocally(lineage.readableLayers(), hash);
+        return lineage.isReadable() && termContext.localFiles().files().mayHaveLocally(lineage.readableLayers(), hash);
     }
 
     /** An old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
     private boolean mayFetch(int hash) {
         if (!local && cache.hasEvictedWrites(hash)) {
-            facilities.ports().witness().saw(CoverageMark.FETCH_AVOIDED_STALE_SOURCE);
+            termContext.ports().witness().saw(CoverageMark.FETCH_AVOIDED_STALE_SOURCE);
             return false;
         }
         return !local && !closed;
@@ -439,9 +439,9 @@ public final class RangeState {
             @Nullable Runnable elsewhere) {
         List<SstView> layers = first ? lineage.readableLayers() : lineage.readableState();
         List<SstView> spilled = lineage.spilledRuns();
-        spilled.forEach(layer -> facilities.shelf().hold(layer.run().name()));
-        Runnable release = () ->
-                spilled.forEach(layer -> facilities.shelf().release(layer.run().name()));
+        spilled.forEach(layer -> termContext.localFiles().hold(layer.run().name()));
+        Runnable release = () -> spilled.forEach(
+                layer -> termContext.localFiles().release(layer.run().name()));
         Consumer<Result<List<Page>>> onRead = result -> {
             release.run();
             switch (result) {
@@ -453,7 +453,7 @@ public final class RangeState {
                 }
             }
         };
-        facilities
+        termContext
                 .runLoads()
                 .read(
                         layers,

@@ -56,7 +56,7 @@ final class SstCopy {
     private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
     private static final long AWAITED_NANOS = Duration.ofMillis(250).toNanos();
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final PreviousOwners sources;
     private final RangeManifest lineage;
     private final WorkingSetRestore restore;
@@ -73,17 +73,17 @@ final class SstCopy {
     /** As of the last {@link #resume}. */
     private long lastBytesLeft;
 
-    SstCopy(TermContext facilities, PreviousOwners sources, RangeManifest lineage, WorkingSetRestore restore) {
-        this.facilities = facilities;
+    SstCopy(TermContext termContext, PreviousOwners sources, RangeManifest lineage, WorkingSetRestore restore) {
+        this.termContext = termContext;
         this.sources = sources;
         this.lineage = lineage;
         this.restore = restore;
-        this.backoff = new Backoff(facilities.ports().loop());
+        this.backoff = new Backoff(termContext.ports().loop());
     }
 
     /** Says that events are late because their misses have far to go, which only this copy can end. */
     void hurry() {
-        awaitedUntilNanos = facilities.ports().loop().nanos() + AWAITED_NANOS;
+        awaitedUntilNanos = termContext.ports().loop().nanos() + AWAITED_NANOS;
     }
 
     /** From now on every layer that comes from the store counts as a lost working set, for which misses wait. */
@@ -140,7 +140,8 @@ final class SstCopy {
     private Optional<SstView> nextLayer() {
         Map<Optional<Address>, SstView> firstOfEachOwner = new LinkedHashMap<>();
         missing()
-                .filter(layer -> !facilities.shelf().isBeingDeleted(layer.run().name()))
+                .filter(layer ->
+                        !termContext.localFiles().isBeingDeleted(layer.run().name()))
                 .filter(layer ->
                         current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
                 .forEach(layer -> firstOfEachOwner.putIfAbsent(oldOwnerOf(layer), layer));
@@ -163,7 +164,7 @@ final class SstCopy {
     }
 
     private boolean isAwaited() {
-        return facilities.ports().loop().nanos() < awaitedUntilNanos;
+        return termContext.ports().loop().nanos() < awaitedUntilNanos;
     }
 
     private Stream<SstView> missing() {
@@ -178,8 +179,8 @@ final class SstCopy {
     }
 
     private boolean isMissing(SstView layer) {
-        return !facilities.shelf().files().isLocal(layer)
-                && !facilities.shelf().cache().isLeftOut(layer);
+        return !termContext.localFiles().files().isLocal(layer)
+                && !termContext.localFiles().cache().isLeftOut(layer);
     }
 
     /** A join makes one layer again of a run that a split had parted, but each old owner has only its own part. */
@@ -222,12 +223,12 @@ final class SstCopy {
             this.layer = layer;
             this.name = layer.run().name();
             this.route = new LayerRoute(
-                    facilities, sources, layer, () -> copied.contains(layer), () -> restore.awaits(layer));
+                    termContext, sources, layer, () -> copied.contains(layer), () -> restore.awaits(layer));
         }
 
         void start() {
-            facilities.shelf().hold(name);
-            if (facilities.shelf().mayHave(name)) {
+            termContext.localFiles().hold(name);
+            if (termContext.localFiles().mayHave(name)) {
                 fillGaps();
             } else {
                 int chunkBytes = chunkBytes();
@@ -239,7 +240,7 @@ final class SstCopy {
         private void fillGaps() {
             int chunkBytes = chunkBytes();
             inspect(
-                    () -> SstGaps.open(layer, facilities.ports().disk()::read, chunkBytes)
+                    () -> SstGaps.open(layer, termContext.ports().disk()::read, chunkBytes)
                             .map(this::advance),
                     gaps -> gaps.ifPresentOrElse(this::fill, this::copyRoot));
         }
@@ -269,7 +270,7 @@ final class SstCopy {
         }
 
         private <T> void inspect(Tasks.Task<T> task, Consumer<T> then) {
-            facilities.ports().tasks().submit(kindOfTask(), task, result -> {
+            termContext.ports().tasks().submit(kindOfTask(), task, result -> {
                 if (ended || !isWanted()) {
                     end();
                     return;
@@ -282,24 +283,24 @@ final class SstCopy {
         }
 
         private boolean isWanted() {
-            return isInLineage(layer) && !facilities.shelf().cache().isLeftOut(layer);
+            return isInLineage(layer) && !termContext.localFiles().cache().isLeftOut(layer);
         }
 
         /** Other entries only make misses cheaper, and must not hold up the working set's threads. */
         private Tasks.Kind kindOfTask() {
             boolean isNeededByAll = layer.run().family() != ColumnFamily.ENTRIES || restore.awaits(layer);
-            return facilities.pacer().isUnpaced(rank()) && isNeededByAll ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+            return termContext.throttle().isUnpaced(rank()) && isNeededByAll ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         }
 
         private int chunkBytes() {
-            return facilities.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
+            return termContext.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
         }
 
         void end() {
             if (!ended) {
                 ended = true;
                 current.remove(this);
-                facilities.shelf().release(name);
+                termContext.localFiles().release(name);
             }
         }
 
@@ -314,7 +315,7 @@ final class SstCopy {
         }
 
         private void attempt(Extent piece, Sequel sequel) {
-            facilities.pacer().ask(this::rank, piece.length(), answered -> {
+            termContext.throttle().ask(this::rank, piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
                 if (ended || !isWanted()) {
                     answered.run();
@@ -330,7 +331,7 @@ final class SstCopy {
         }
 
         boolean isWorthWaitingFor() {
-            long fewBytes = facilities.settings().snapshotJournalBytes() / 2;
+            long fewBytes = termContext.settings().snapshotJournalBytes() / 2;
             return isLostWorkingSet()
                     && (allAwaited
                             || restore.awaits(layer)
@@ -343,7 +344,7 @@ final class SstCopy {
 
         /** Events will ask for their keys' values, and for entries that were read or written lately. */
         private boolean isLostWorkingSet() {
-            long snapshotBytes = facilities.settings().snapshotJournalBytes();
+            long snapshotBytes = termContext.settings().snapshotJournalBytes();
             long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
             return (!route.hasHolder() && (allAwaited || layer.bytes() <= mostBytes))
                     || (route.source().isEmpty() && restore.awaits(layer));
@@ -362,9 +363,9 @@ final class SstCopy {
 
         private void fromStore(Extent piece, Sequel sequel) {
             hasReadStore = true;
-            facilities.ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
-            facilities.tally().twinReads++;
-            ObjectStore store = facilities.ports().store();
+            termContext.ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
+            termContext.counters().twinReads++;
+            ObjectStore store = termContext.ports().store();
             SstVerifier.Copy stored = isLostWorkingSet() ? store::read : store::readInBulk;
             boolean standsIn = route.hasHolder();
             write(piece, sequel, () -> stored.read(name, piece.position(), piece.length()), why -> {
@@ -384,28 +385,28 @@ final class SstCopy {
             Tasks.Task<CopyPlan> task = () -> {
                 byte[] bytes = content.run();
                 CopyPlan more = sequel.of(bytes);
-                facilities.shelf().write(name, piece.position(), bytes);
+                termContext.localFiles().write(name, piece.position(), bytes);
                 return more;
             };
-            facilities.shelf().hold(name);
-            facilities.ports().tasks().submit(kindOfTask(), task, result -> {
+            termContext.localFiles().hold(name);
+            termContext.ports().tasks().submit(kindOfTask(), task, result -> {
                 switch (result) {
                     case Result.Ok<CopyPlan>(CopyPlan more) -> written(piece, more);
                     case Result.Failed<CopyPlan> failed -> onFailure.accept(failed.detail());
                 }
-                facilities.shelf().release(name);
+                termContext.localFiles().release(name);
             });
         }
 
         private void written(Extent piece, CopyPlan more) {
-            if (ended || facilities.shelf().cache().isLeftOut(layer)) {
+            if (ended || termContext.localFiles().cache().isLeftOut(layer)) {
                 end();
                 return;
             }
             backoff.succeeded();
             inFlight--;
             copiedBytes += piece.length();
-            facilities.tally().movedBytes += piece.length();
+            termContext.counters().movedBytes += piece.length();
             toCopy.addAll(more.pieces());
             if (more.pieces().isEmpty()) {
                 prefix.onWritten(piece).ifPresent(this::markLocal);
@@ -437,7 +438,7 @@ final class SstCopy {
             long most = isLostWorkingSet()
                     ? chunkBytes()
                     : Math.min(
-                            facilities.pacer().recentBytesPerSecond() / REQUESTS_PER_SECOND,
+                            termContext.throttle().recentBytesPerSecond() / REQUESTS_PER_SECOND,
                             (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
             Extent piece = toCopy.removeFirst();
             while (!toCopy.isEmpty()
@@ -450,7 +451,7 @@ final class SstCopy {
         }
 
         private void markLocal(Slice served) {
-            facilities.shelf().files().markLocal(new SstView(layer.run(), served));
+            termContext.localFiles().files().markLocal(new SstView(layer.run(), served));
         }
 
         private void finish() {
@@ -458,7 +459,7 @@ final class SstCopy {
             copied.removeIf(part -> !isInLineage(part));
             copied.add(layer);
             if (hasReadStore) {
-                facilities.shelf().downloads().onDownloaded(layer);
+                termContext.localFiles().downloads().onDownloaded(layer);
             }
             end();
             restore.startIfReady();

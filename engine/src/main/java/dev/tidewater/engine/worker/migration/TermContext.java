@@ -21,12 +21,12 @@ public record TermContext(
         FeatureGate features,
         RpcEndpoint exchange,
         CacheBudget memory,
-        LocalSstFiles shelf,
+        LocalSstFiles localFiles,
         SstLoads runLoads,
         JournalReplay replay,
         SpanBudget spans,
-        MigrationThrottle pacer,
-        TermCounters tally) {
+        MigrationThrottle throttle,
+        TermCounters counters) {
 
     public static TermContext open(
             Ports ports,
@@ -36,7 +36,7 @@ public record TermContext(
             Admission admission,
             RpcEndpoint exchange) {
         FeatureGate features = new FeatureGate(layout.featureLevel());
-        LocalSstFiles shelf = new LocalSstFiles(ports, settings, layout.instance(), admission.term(), features);
+        LocalSstFiles localFiles = new LocalSstFiles(ports, settings, layout.instance(), admission.term(), features);
         return new TermContext(
                 ports,
                 settings,
@@ -45,8 +45,8 @@ public record TermContext(
                 features,
                 exchange,
                 new CacheBudget(settings.cacheBytes()),
-                shelf,
-                new SstLoads(ports, shelf.files()),
+                localFiles,
+                new SstLoads(ports, localFiles.files()),
                 new JournalReplay(ports, topics, admission.journalId()),
                 new SpanBudget(settings),
                 new MigrationThrottle(ports.loop(), settings),

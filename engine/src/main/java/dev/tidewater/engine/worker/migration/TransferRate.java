@@ -18,9 +18,9 @@ import java.time.Duration;
  * </ol>
  */
 final class TransferRate {
-    private static final double LEAST_BYTES_PER_SECOND = 4 << 20;
+    private static final double MIN_BYTES_PER_SECOND = 4 << 20;
     private static final double FIRST_BYTES_PER_SECOND = 12 << 20;
-    private static final double LEAST_BRIEF_BYTES_PER_SECOND = 14 << 20;
+    private static final double MIN_BRIEF_BYTES_PER_SECOND = 14 << 20;
 
     /**
      * A miss at the store takes as much processor time as the download of this much, and only the copy ends such misses. So the copy
@@ -76,7 +76,7 @@ final class TransferRate {
     /** Slowing the keys' briefs saves nothing: each would come by a miss instead, at several times the price. */
     double bytesPerSecondOf(CopyRank rank) {
         boolean isExempt = rank.kind() == CopyRank.Kind.WORKING_SET && settings.transferBytesPerSecond() == 0;
-        return isExempt ? Math.max(bytesPerSecond, LEAST_BRIEF_BYTES_PER_SECOND) : bytesPerSecond;
+        return isExempt ? Math.max(bytesPerSecond, MIN_BRIEF_BYTES_PER_SECOND) : bytesPerSecond;
     }
 
     boolean hasTimeToSpare() {
@@ -96,13 +96,13 @@ final class TransferRate {
         hasLostTime = window.hasLostTime();
         trial.endWindow(window);
         boolean isAtRest = !pace.isMoving() && !hasQueue && window.bytesPerSecond() == 0;
-        CommitDelay.Level delay = commits.endWindow(isAtRest || bytesPerSecond <= LEAST_BYTES_PER_SECOND);
+        CommitDelay.Level delay = commits.endWindow(isAtRest || bytesPerSecond <= MIN_BYTES_PER_SECOND);
         if (settings.transferBytesPerSecond() > 0) {
             bytesPerSecond = (double) settings.transferBytesPerSecond();
         } else if (isAtRest) {
             bytesPerSecond = FIRST_BYTES_PER_SECOND;
         } else {
-            double least = Math.max(LEAST_BYTES_PER_SECOND, pace.required());
+            double least = Math.max(MIN_BYTES_PER_SECOND, pace.required());
             if (delay != CommitDelay.Level.FELT) {
                 least = Math.max(least, window.storeReadsPerSecond() * BYTES_PER_STORE_READ);
                 least = Math.max(least, trial.shares() ? window.missBytesPerSecond() : 0);

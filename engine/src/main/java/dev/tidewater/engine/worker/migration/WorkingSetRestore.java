@@ -30,14 +30,14 @@ final class WorkingSetRestore {
         ENDED
     }
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final RangeManifest lineage;
     private final RangeCache cache;
     private final WorkingSetCopy copy;
     private Phase phase = Phase.WAITING;
 
-    WorkingSetRestore(TermContext facilities, RangeManifest lineage, RangeCache cache, WorkingSetCopy copy) {
-        this.facilities = facilities;
+    WorkingSetRestore(TermContext termContext, RangeManifest lineage, RangeCache cache, WorkingSetCopy copy) {
+        this.termContext = termContext;
         this.lineage = lineage;
         this.cache = cache;
         this.copy = copy;
@@ -60,18 +60,20 @@ final class WorkingSetRestore {
         long savedBytes = lineage.layers(ColumnFamily.WORKING_SET).stream()
                 .mapToLong(SstView::bytes)
                 .sum();
-        long maxBytes = MAX_READ_FACTOR * savedBytes + facilities.settings().snapshotJournalBytes();
+        long maxBytes = MAX_READ_FACTOR * savedBytes + termContext.settings().snapshotJournalBytes();
         return layers.stream().mapToLong(SstView::bytes).sum() <= maxBytes ? layers : List.of();
     }
 
     void startIfReady() {
         List<SstView> layers = awaitedLayers();
-        if (!layers.isEmpty() && lineage.isReadable() && layers.stream().allMatch(facilities.shelf()::isInPlace)) {
+        if (!layers.isEmpty()
+                && lineage.isReadable()
+                && layers.stream().allMatch(termContext.localFiles()::isInPlace)) {
             phase = Phase.SCANNING;
             LOG.info(
                     "A range fills its cache from its saved working set, reading {} KiB", SstViews.bytes(layers) >> 10);
-            layers.forEach(layer -> facilities.shelf().hold(layer.run().name()));
-            readNext(facilities.shelf().files().scanWorkingSet(layers), layers);
+            layers.forEach(layer -> termContext.localFiles().hold(layer.run().name()));
+            readNext(termContext.localFiles().files().scanWorkingSet(layers), layers);
         }
     }
 
@@ -80,18 +82,19 @@ final class WorkingSetRestore {
     }
 
     private void readNext(WorkingSetScan scan, List<SstView> layers) {
-        int bytes = facilities.settings().transferChunkBytes();
-        facilities.ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
+        int bytes = termContext.settings().transferChunkBytes();
+        termContext.ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
             if (result instanceof Result.Ok<List<PackedKey>>(List<PackedKey> keys)
                     && !keys.isEmpty()
                     && isScanning()
-                    && facilities.memory().canEvictForMore()) {
-                facilities.ports().witness().saw(CoverageMark.WORKING_SET_RESTORED);
+                    && termContext.memory().canEvictForMore()) {
+                termContext.ports().witness().saw(CoverageMark.WORKING_SET_RESTORED);
                 readNext(scan, layers);
                 keys.forEach(cache::inherit);
             } else {
                 stop();
-                layers.forEach(layer -> facilities.shelf().release(layer.run().name()));
+                layers.forEach(
+                        layer -> termContext.localFiles().release(layer.run().name()));
             }
         });
     }

@@ -14,23 +14,23 @@ import org.slf4j.LoggerFactory;
 /** The record or timer that one range cannot get past, if there is one. It is looked at again after each failure timeout. */
 final class Blockage {
     private static final Logger LOG = LoggerFactory.getLogger(Blockage.class);
-    private static final int MOST_CAUSE_CHARS = 8000;
+    private static final int MAX_CAUSE_CHARS = 8000;
 
-    private final TermContext facilities;
+    private final TermContext termContext;
     private final String subject;
     private @Nullable CallSite site;
     private @Nullable Problem problem;
     private long retryAtNanos;
     private boolean threw;
 
-    Blockage(TermContext facilities, Checkpoint start) {
-        this.facilities = facilities;
+    Blockage(TermContext termContext, Checkpoint start) {
+        this.termContext = termContext;
         this.subject = start.range() + " " + start.epoch();
     }
 
     void block(CallSite at, long position, String why, @Nullable Throwable error) {
         // The job's code may quote a whole record, and this goes into every heartbeat.
-        String cause = why.length() > MOST_CAUSE_CHARS ? why.substring(0, MOST_CAUSE_CHARS) + "..." : why;
+        String cause = why.length() > MAX_CAUSE_CHARS ? why.substring(0, MAX_CAUSE_CHARS) + "..." : why;
         String text = "blocked at " + (PreloadOffsets.contains(position) ? at : "offset " + position) + ": " + cause
                 + ". To go on without it: " + at.skipCommand();
         block(at, CallProblem.RECORD_BLOCKED.of(at.partition(), text).withRemedy(at.skipCommand()), error);
@@ -43,12 +43,12 @@ final class Blockage {
             LOG.error("{} is {}", subject, why.text(), error);
         }
         if (error != null) {
-            facilities.ports().witness().sawJobThrow(error);
+            termContext.ports().witness().sawJobThrow(error);
         }
         site = at;
         threw = error != null;
-        retryAtNanos = facilities.ports().loop().nanos()
-                + facilities.settings().failureTimeout().toNanos();
+        retryAtNanos = termContext.ports().loop().nanos()
+                + termContext.settings().failureTimeout().toNanos();
     }
 
     void clear() {
@@ -61,7 +61,7 @@ final class Blockage {
 
     /** Whether it is too soon to try again. */
     boolean isResting() {
-        return isBlocked() && facilities.ports().loop().nanos() < retryAtNanos;
+        return isBlocked() && termContext.ports().loop().nanos() < retryAtNanos;
     }
 
     Optional<CallSite> site() {

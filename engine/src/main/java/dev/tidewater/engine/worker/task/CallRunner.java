@@ -30,7 +30,7 @@ import java.util.function.Supplier;
 final class CallRunner {
     private static final long ASK_AGAIN_NANOS = Duration.ofMillis(20).toNanos();
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final Stages stages;
     private final CoverageSink witness;
     private final RangeCache cache;
@@ -49,7 +49,7 @@ final class CallRunner {
 
     /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
     CallRunner(
-            TaskContext workshop,
+            TaskContext taskContext,
             RangeCache cache,
             int partition,
             Epoch epoch,
@@ -58,13 +58,13 @@ final class CallRunner {
             Predicate<PendingCall> isNextOfItsKey,
             Predicate<PendingCall> followsOnlyEvents,
             Consumer<PendingCall> onWoken) {
-        this.workshop = workshop;
-        this.stages = workshop.stages();
-        this.witness = workshop.facilities().ports().witness();
+        this.taskContext = taskContext;
+        this.stages = taskContext.stages();
+        this.witness = taskContext.termContext().ports().witness();
         this.cache = cache;
-        this.copies = workshop.facilities().memory().parkedCopies();
+        this.copies = taskContext.termContext().memory().parkedCopies();
         this.partition = partition;
-        this.parts = new PartitionParts(workshop);
+        this.parts = new PartitionParts(taskContext);
         this.epoch = epoch;
         this.newCall = newCall;
         this.isHead = isHead;
@@ -118,13 +118,13 @@ final class CallRunner {
                             : Objects.requireNonNull(setter.call).writes());
         }
         if (pending.peeks) {
-            workshop.running().markAhead();
+            taskContext.running().markAhead();
         }
         if (pending.awaitsJudgement && pending.attempts == 0) {
-            workshop.running().markJudging(call);
+            taskContext.running().markJudging(call);
         }
         enter(pending);
-        onOutcome(pending, workshop.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
+        onOutcome(pending, taskContext.running().leave(call.isParked() ? call.resume() : start(pending, call, hot)));
     }
 
     /** Returns whether a call that has not been started now waits for the pages that it is likely to need. */
@@ -138,7 +138,7 @@ final class CallRunner {
             return false;
         }
         queries.forEach(_ -> witness.saw(CoverageMark.LOADED_BEFORE_CALL));
-        workshop.facilities().tally().misses += queries.size();
+        taskContext.termContext().counters().misses += queries.size();
         pending.version = pending.key.version;
         pending.outcome = new Outcome.Missed(queries.getFirst());
         pending.phase = Phase.WAITING;
@@ -153,8 +153,8 @@ final class CallRunner {
 
     private void enter(PendingCall pending) {
         switch (pending.work) {
-            case OfEvent event -> workshop.running().enter(event.batch().partition(), event.offset());
-            case OfTimer timer -> workshop.running().enter(partition, timer.timer());
+            case OfEvent event -> taskContext.running().enter(event.batch().partition(), event.offset());
+            case OfTimer timer -> taskContext.running().enter(partition, timer.timer());
         }
     }
 
@@ -163,7 +163,7 @@ final class CallRunner {
         enter(pending);
         call.abandon();
         copies.release(pending);
-        workshop.running().leave();
+        taskContext.running().leave();
     }
 
     private static Outcome start(PendingCall pending, JobCall<?, ?> call, boolean hot) {
@@ -197,7 +197,7 @@ final class CallRunner {
 
     /** Whether it has hung, or an operator has said not to run it. Then it is not run ahead either. */
     boolean isForbidden(PendingCall pending) {
-        return (!workshop.skips().isEmpty() && workshop.skips().forbidsAhead(siteOf(pending)))
+        return (!taskContext.skips().isEmpty() && taskContext.skips().forbidsAhead(siteOf(pending)))
                 || (pending.work instanceof OfEvent event
                         && parts.verdictsOn(event.batch().partition())
                                 .rejectsUnread(event.batch().records(), event.index()));
@@ -272,7 +272,7 @@ final class CallRunner {
 
     private void load(PendingCall pending, JobCall<?, ?> call, PageQuery query) {
         int attempt = pending.attempts;
-        Loop loop = workshop.facilities().ports().loop();
+        Loop loop = taskContext.termContext().ports().loop();
         // Calls that run ahead have a budget of their own, and a head must never wait for one of them.
         if (call.copiedBytes() > ParkedCopies.LARGE_BYTES
                 && isHead.test(pending)
@@ -284,7 +284,7 @@ final class CallRunner {
             });
             return;
         }
-        workshop.facilities().tally().misses++;
+        taskContext.termContext().counters().misses++;
         boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
         cache.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
@@ -311,7 +311,7 @@ final class CallRunner {
         int attempt = pending.attempts;
         Object asker = askerOf(pending, call);
         BooleanSupplier isWanted = () -> isStillWaiting(pending, attempt) && !putOffIfFull(pending, call);
-        workshop.services().send(asks, nextToken(), asker, pending.rank, isWanted, reply -> {
+        taskContext.services().send(asks, nextToken(), asker, pending.rank, isWanted, reply -> {
             if (isStillWaiting(pending, attempt)) {
                 // The whole call is run again, since the handler may have used up its request.
                 if (reply.paused()) {
@@ -326,7 +326,7 @@ final class CallRunner {
 
     /** A key has one call that asks at a time, so its requests begin in the order of their tokens. */
     private FencingToken nextToken() {
-        return new FencingToken(workshop.inputs().layout().createdMillis(), epoch.number(), ++requestCount);
+        return new FencingToken(taskContext.inputs().layout().createdMillis(), epoch.number(), ++requestCount);
     }
 
     /** Only records with no key have no order to keep. */

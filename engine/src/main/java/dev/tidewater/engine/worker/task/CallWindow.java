@@ -45,7 +45,7 @@ final class CallWindow {
     private static final int MAX_PENDING_TIMERS = 512;
     private static final int EVENTS_PER_SEARCH = 16;
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final int partition;
     private final RunningCall running;
     private final Loop loop;
@@ -78,7 +78,7 @@ final class CallWindow {
     private boolean spareHoldsEvent;
 
     CallWindow(
-            TaskContext workshop,
+            TaskContext taskContext,
             Epoch epoch,
             RangeInput input,
             RangeCache cache,
@@ -91,18 +91,18 @@ final class CallWindow {
         this.broadcasts = broadcasts;
         this.undeclared = undeclared;
         this.partition = input.range().partition();
-        this.running = workshop.running();
-        this.workshop = workshop;
-        this.loop = workshop.facilities().ports().loop();
+        this.running = taskContext.running();
+        this.taskContext = taskContext;
+        this.loop = taskContext.termContext().ports().loop();
         this.input = input;
         this.cache = cache;
         this.timers = timers;
         // A timer's lookup time is known only once the event that makes it due has taken effect.
         this.foresight = timers == null || lookups != null ? null : new TimerForesight(timers, keys);
         this.keys = keys;
-        this.calls = new PendingCalls(workshop, input, timers);
+        this.calls = new PendingCalls(taskContext, input, timers);
         this.runner = new CallRunner(
-                workshop,
+                taskContext,
                 cache,
                 partition,
                 epoch,
@@ -124,7 +124,7 @@ final class CallWindow {
         if (head == null
                 || head.call == null
                 || loop.nanos() - headSinceNanos
-                        < workshop.facilities().settings().callTimeout().toNanos()) {
+                        < taskContext.termContext().settings().callTimeout().toNanos()) {
             return Optional.empty();
         }
         CallSite site = runner.siteOf(head);
@@ -266,7 +266,7 @@ final class CallWindow {
 
     private Outcome takeTurn(PendingCall pending, boolean hot) {
         if (pending != head && pending.phase == Phase.DONE && !pending.isStale()) {
-            workshop.facilities().ports().witness().saw(CoverageMark.READY_EVENT_WAITED_ITS_TURN);
+            taskContext.termContext().ports().witness().saw(CoverageMark.READY_EVENT_WAITED_ITS_TURN);
         }
         headSinceNanos = pending == head ? headSinceNanos : loop.nanos();
         head = pending;
@@ -276,13 +276,13 @@ final class CallWindow {
     }
 
     private JobCall<?, ?> borrowCall() {
-        SourcePlace.Finder places =
-                (records, index, watermark) -> workshop.facilities().features().has(Feature.SOURCE_MARKS)
+        SourcePlace.Finder places = (records, index, watermark) ->
+                taskContext.termContext().features().has(Feature.SOURCE_MARKS)
                         ? input.placeOf(records, index, watermark)
                         : SourcePlace.UNKNOWN;
-        JobCall<?, ?> call = workshop.stages().borrow(partition, undeclared, places);
+        JobCall<?, ?> call = taskContext.stages().borrow(partition, undeclared, places);
         call.lookups().serve(lookups);
-        call.gateBy(workshop.facilities().features());
+        call.gateBy(taskContext.termContext().features());
         return call;
     }
 
@@ -303,7 +303,7 @@ final class CallWindow {
         }
         runner.advance(pending, hot);
         if (pending.predatesBlock && pending.hasFailed()) {
-            workshop.facilities().ports().witness().saw(CoverageMark.FAILED_CALL_RETRIED_EARLY);
+            taskContext.termContext().ports().witness().saw(CoverageMark.FAILED_CALL_RETRIED_EARLY);
             beginAgain(pending);
             advance(pending, hot);
         }
@@ -311,7 +311,7 @@ final class CallWindow {
     }
 
     private void beginAgain(PendingCall pending) {
-        workshop.facilities().ports().witness().sawCallBeginAgain(pending.key.cached.bytes());
+        taskContext.termContext().ports().witness().sawCallBeginAgain(pending.key.cached.bytes());
         discard(pending.foreseen);
         pending.foreseen = null;
         runner.reset(pending);
@@ -328,11 +328,11 @@ final class CallWindow {
 
     private void onWoken(PendingCall pending) {
         if (pending == head) {
-            workshop.pulse().waited(LatencyLog.Stage.MISS, loop.nanos() - headWaitsSinceNanos);
+            taskContext.latencyLog().waited(LatencyLog.Stage.MISS, loop.nanos() - headWaitsSinceNanos);
         } else {
             woken.add(pending);
         }
-        workshop.wake().run();
+        taskContext.wake().run();
     }
 
     /** Returns whether it took one from the queue. */

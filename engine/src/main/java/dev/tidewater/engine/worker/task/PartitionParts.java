@@ -37,7 +37,7 @@ final class PartitionParts {
                 context.stages().of(partition).stage(),
                 context.stages().layout().locate(partition),
                 context.draft(),
-                context.facilities().tally());
+                context.termContext().counters());
         return new Parts(partition, rejects, new Verdicts(context, partition));
     }
 }

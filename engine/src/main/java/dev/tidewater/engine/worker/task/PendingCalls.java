@@ -65,13 +65,13 @@ final class PendingCalls {
     private long frozenWatermark;
     private long frozenNowMillis;
 
-    PendingCalls(TaskContext workshop, RangeInput input, @Nullable RangeTimers timers) {
+    PendingCalls(TaskContext taskContext, RangeInput input, @Nullable RangeTimers timers) {
         this.input = input;
         this.timers = timers;
-        this.services = workshop.services();
-        this.isKeyed = workshop.stages().of(input.range().partition()).isKeyed();
-        this.eventShare = workshop.facilities().memory().runAhead().newShare();
-        this.timerShare = workshop.facilities().memory().runAhead().newShare();
+        this.services = taskContext.services();
+        this.isKeyed = taskContext.stages().of(input.range().partition()).isKeyed();
+        this.eventShare = taskContext.termContext().memory().runAhead().newShare();
+        this.timerShare = taskContext.termContext().memory().runAhead().newShare();
     }
 
     boolean isEmpty() {

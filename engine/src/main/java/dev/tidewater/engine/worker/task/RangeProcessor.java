@@ -69,10 +69,10 @@ public final class RangeProcessor {
     private static final int EVENTS_PER_TURN = 1024;
     private static final int EVENTS_PER_CLOCK_READING = 16;
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final StoredPosition stored = new StoredPosition();
     private final Loop loop;
-    private final TermCounters tally;
+    private final TermCounters counters;
     private final Sampler sampler;
     private final StageMeter stageMeter;
     private final RangeInput input;
@@ -116,21 +116,21 @@ public final class RangeProcessor {
     private long markedThrough;
 
     RangeProcessor(
-            TaskContext workshop,
+            TaskContext taskContext,
             Checkpoint start,
             InputQueue home,
             RangeInput input,
             RangeState state,
             @Nullable InputProgress progress,
             @Nullable RangeLookups lookups) {
-        this.workshop = workshop;
+        this.taskContext = taskContext;
         this.sealed = start;
-        this.loop = workshop.facilities().ports().loop();
-        this.tally = workshop.facilities().tally();
-        this.sampler = workshop.pulse().sampler();
+        this.loop = taskContext.termContext().ports().loop();
+        this.counters = taskContext.termContext().counters();
+        this.sampler = taskContext.latencyLog().sampler();
         int partition = start.range().partition();
-        JobTopology layout = workshop.stages().layout();
-        JobCall<?, ?> call = workshop.stages().of(partition);
+        JobTopology layout = taskContext.stages().layout();
+        JobCall<?, ?> call = taskContext.stages().of(partition);
         this.stageMeter = sampler.meterOf(call.stage().name());
         this.home = home;
         this.countedWatermark = start.watermark();
@@ -138,25 +138,25 @@ public final class RangeProcessor {
         this.input = input;
         this.state = state;
         this.cache = state.cache();
-        this.changes = new ChangedCells(cache, workshop.draft());
+        this.changes = new ChangedCells(cache, taskContext.draft());
         this.progress = progress;
         this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
         this.timers = layout.hasTimers(partition) || join != null
-                ? new RangeTimers(workshop, start.range().slice(), cache, changes, join)
+                ? new RangeTimers(taskContext, start.range().slice(), cache, changes, join)
                 : null;
-        this.keys = new RangeKeys(call, cache, workshop.inputs().layout(), start);
-        this.placement = workshop.inputs().placementOf(call.stage(), partition);
-        this.undeclared = workshop.stages().undeclaredIn(partition).ofRange(start.notes());
-        this.broadcasts = workshop.stages().broadcasts().newGate(call.stage(), loop.nanos());
+        this.keys = new RangeKeys(call, cache, taskContext.inputs().layout(), start);
+        this.placement = taskContext.inputs().placementOf(call.stage(), partition);
+        this.undeclared = taskContext.stages().undeclaredIn(partition).ofRange(start.notes());
+        this.broadcasts = taskContext.stages().broadcasts().newGate(call.stage(), loop.nanos());
         this.window =
-                new CallWindow(workshop, start.epoch(), input, cache, timers, keys, undeclared, broadcasts, lookups);
+                new CallWindow(taskContext, start.epoch(), input, cache, timers, keys, undeclared, broadcasts, lookups);
         this.recorder = new BroadcastRecorder(lookups);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
-        this.parts = new PartitionParts(workshop);
-        this.outputSchemas = new OutputSchemas(call.stage(), workshop.inputs()::layout);
-        this.blockage = new Blockage(workshop.facilities(), start);
-        workshop.skips().onInherited(start.skippedTimers());
+        this.parts = new PartitionParts(taskContext);
+        this.outputSchemas = new OutputSchemas(call.stage(), taskContext.inputs()::layout);
+        this.blockage = new Blockage(taskContext.termContext(), start);
+        taskContext.skips().onInherited(start.skippedTimers());
     }
 
     public RangeState state() {
@@ -185,7 +185,7 @@ public final class RangeProcessor {
         if (outputSchemas.areAwaited() || home.isBlocked() || awaitsTables()) {
             return false;
         }
-        if (workshop.stages().joins().awaitLevel()) {
+        if (taskContext.stages().joins().awaitLevel()) {
             return false;
         }
         input.beginTurn();
@@ -193,13 +193,13 @@ public final class RangeProcessor {
             InputBatch batch = input.headBatch();
             long sentMillis = batch.records().timestamps()[input.headIndex()];
             long ageMillis = sentMillis < 0 ? 0 : loop.wallMillis() - sentMillis;
-            workshop.pulse().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
-            workshop.pulse().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
+            taskContext.latencyLog().waited(LatencyLog.Stage.INPUT, TimeUnit.MILLISECONDS.toNanos(ageMillis));
+            taskContext.latencyLog().waited(LatencyLog.Stage.QUEUE, loop.nanos() - batch.readNanos());
         }
         if (progress != null) {
-            workshop.stages().joins().beginTurn(progress);
+            taskContext.stages().joins().beginTurn(progress);
         }
-        long eventsBefore = tally.events;
+        long eventsBefore = counters.events;
         load.beginTurn();
         boolean more = applyEvents(deadlineNanos);
         if (input.isEmpty()) {
@@ -213,10 +213,10 @@ public final class RangeProcessor {
                 || !changes.isEmpty()
                 || input.awaitsCommit()
                 || unsealedFutureRecord().isPresent()) {
-            workshop.committer().commitSoon();
+            taskContext.committer().commitSoon();
         }
         more |= window.runAhead(deadlineNanos);
-        stageMeter.onTurn(tally.events - eventsBefore, load.endTurn());
+        stageMeter.onTurn(counters.events - eventsBefore, load.endTurn());
         return more;
     }
 
@@ -232,7 +232,7 @@ public final class RangeProcessor {
     void tick() {
         state.tick();
         if (recorder.tick(sealed, loop.nanos())) {
-            workshop.committer().commitSoon();
+            taskContext.committer().commitSoon();
         }
         Checkpoint reached =
                 sealed.advancedTo(position(), sealed.source().watermark()).advancedBy(advances());
@@ -241,11 +241,11 @@ public final class RangeProcessor {
                 reached.totalOffset(),
                 PreloadOffsets.contains(position()) ? RangeStatus.UNKNOWN : input.reportedLag(reached));
         if (join != null && !stopped && join.tick(Objects.requireNonNull(timers).peek(), loop.nanos())) {
-            workshop.stages().joins().wantProgress();
+            taskContext.stages().joins().wantProgress();
         }
         if (!input.isEmpty() && !blockage.isBlocked()) {
             long ageNanos = loop.nanos() - input.headBatch().readNanos();
-            workshop.facilities().pacer().onEventWaiting(ageNanos);
+            taskContext.termContext().throttle().onEventWaiting(ageNanos);
             if (waitsFor().equals(Optional.of(Wait.STATE))) {
                 state.onEventWaiting(ageNanos);
             }
@@ -284,7 +284,7 @@ public final class RangeProcessor {
         boolean hasNewTombstones = home.pendingTombstones(offset).isPresent()
                 && !home.pendingTombstones(offset).equals(sealed.source().pendingTombstones());
         if (hasNewTombstones || (sealed.source().unreadSinceMillis() == 0 && unreadSinceMillis != 0)) {
-            workshop.committer().restateSoon();
+            taskContext.committer().restateSoon();
         }
         if (offset == sealed.offset()
                 && watermark == sealed.source().watermark()
@@ -302,7 +302,7 @@ public final class RangeProcessor {
         List<StateNote> notes = undeclared.drain();
         if (!notes.isEmpty()) {
             // The controller learns of undeclared state from restatements, and must know of it before an upgrade.
-            workshop.committer().afterNextCommit(workshop.committer()::restateSoon);
+            taskContext.committer().afterNextCommit(taskContext.committer()::restateSoon);
         }
         byte[] groups = changes.drain();
         JournalRecord.Section section = new JournalRecord.Section(
@@ -316,19 +316,20 @@ public final class RangeProcessor {
                 notes,
                 added,
                 recorder.seal(loop.nanos()),
-                stopped ? Optional.empty() : workshop.stages().joins().confirmationOf(sealed.range(), progress));
+                stopped ? Optional.empty() : taskContext.stages().joins().confirmationOf(sealed.range(), progress));
         sealed = input.withAppendTimes(section.applyTo(sealed));
         if (groups.length > 0) {
-            workshop.facilities().shelf().uploadPace().onChanges(groups.length);
-            state.lineage().add(new RangeManifest.Change(commit, seekOffset, tally.journalBytes, loop.nanos(), groups));
+            taskContext.termContext().localFiles().uploadPace().onChanges(groups.length);
+            state.lineage()
+                    .add(new RangeManifest.Change(commit, seekOffset, counters.journalBytes, loop.nanos(), groups));
             state.ancestry().onChanges(groups);
             stored.onChange(commit, before, state.lineage());
         }
         boolean beforeLanding = groups.length > 0 && !state.hasLanded();
-        workshop.committer().afterNextCommit(() -> {
+        taskContext.committer().afterNextCommit(() -> {
             counted = counted.advancedTo(offset, watermark).advancedBy(added);
             countedWatermark = seenWatermark;
-            tally.commitsBeforeLanding += beforeLanding ? 1 : 0;
+            counters.commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
         return Optional.of(section);
     }
@@ -384,7 +385,7 @@ public final class RangeProcessor {
     /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
     public boolean isLoadingVersions() {
         return position()
-                < workshop.stages().versionLoads().endOf(sealed.range().partition());
+                < taskContext.stages().versionLoads().endOf(sealed.range().partition());
     }
 
     /** No crash can take this back, so even a stale read may go by it. */
@@ -443,7 +444,9 @@ public final class RangeProcessor {
     }
 
     private Optional<Problem> joinProblem() {
-        return join == null ? Optional.empty() : join.problem(workshop.stages().layout(), loop.nanos());
+        return join == null
+                ? Optional.empty()
+                : join.problem(taskContext.stages().layout(), loop.nanos());
     }
 
     public Optional<Wait> waitsFor() {
@@ -453,7 +456,7 @@ public final class RangeProcessor {
         if (awaitsTables() && (!input.isEmpty() || hasTimerDue())) {
             return Optional.of(Wait.TABLE);
         }
-        if (workshop.stages().joins().awaitLevel() && !input.isEmpty()) {
+        if (taskContext.stages().joins().awaitLevel() && !input.isEmpty()) {
             return Optional.of(Wait.TABLE);
         }
         if (window.awaited() != null) {
@@ -482,7 +485,7 @@ public final class RangeProcessor {
     }
 
     private boolean awaitsTables() {
-        return workshop.inputs().layout().awaitsTables(sealed.range().partition());
+        return taskContext.inputs().layout().awaitsTables(sealed.range().partition());
     }
 
     private long nowMillis() {
@@ -490,7 +493,7 @@ public final class RangeProcessor {
     }
 
     private boolean headAwaitsTable() {
-        return join != null && join.keepsHeadWaiting(loop.nanos(), workshop.inputs());
+        return join != null && join.keepsHeadWaiting(loop.nanos(), taskContext.inputs());
     }
 
     private boolean awaitsBroadcasts(boolean forTimer) {
@@ -515,7 +518,7 @@ public final class RangeProcessor {
             return false;
         }
         if (timers != null
-                && workshop.committer().hasRoom()
+                && taskContext.committer().hasRoom()
                 && timers.dropLeftovers(input.lazyWatermark().atMost(), EVENTS_PER_TURN)) {
             return true;
         }
@@ -531,9 +534,9 @@ public final class RangeProcessor {
             // Also after the first, so that a run of slow calls gives the loop back after each.
             boolean readsClock = events == 1 || events % EVENTS_PER_CLOCK_READING == 0;
             boolean turnIsOver = events == EVENTS_PER_TURN
-                    || workshop.committer().isTurnOver()
+                    || taskContext.committer().isTurnOver()
                     || (readsClock && loop.nanos() > deadlineNanos);
-            if (turnIsOver || !workshop.committer().hasRoom()) {
+            if (turnIsOver || !taskContext.committer().hasRoom()) {
                 leftOut = turnIsOver && events == 0;
                 return turnIsOver;
             }
@@ -557,14 +560,14 @@ public final class RangeProcessor {
             sampler.sample(stageMeter, sealed.range(), input.headBatch(), input.headIndex());
         }
         input.removeHead();
-        tally.events++;
+        counters.events++;
         return true;
     }
 
     /** Returns whether the event is done with. */
     private boolean apply(InputBatch batch, int index, long nowMillis) {
         Records records = batch.records();
-        if (!workshop.skips().isEmpty() && workshop.skips().forbids(siteOfHead())) {
+        if (!taskContext.skips().isEmpty() && taskContext.skips().forbids(siteOfHead())) {
             return skipOrBlock(records, index);
         }
         if (records.isOversized(index)) {
@@ -578,25 +581,26 @@ public final class RangeProcessor {
             window.skipEvent();
             return reject(records, index, Verdicts.REASON);
         }
-        boolean done = switch (window.runEvent(key, nowMillis, workshop.draft().mayPutOffEncoding(key))) {
-            case Outcome.Done _ -> {
-                input.onHeadAccepted();
-                window.headCall().lookups().onEventAccepted();
-                yield accept(key, null);
-            }
-            case Outcome.Waits _ -> false;
-            case Outcome.Late _ ->
-                rejectsOfHead().addLate(records, index, input.watermarkMetByHead()) && accept(key, null);
-            case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
-            case Outcome.Rejected(String reason) ->
-                reject(
-                        records,
-                        index,
-                        input.headRaisesWatermark() ? reason + DeadLetterWriter.RAISED_WATERMARK : reason);
-            case Outcome.Failed(UnknownSchemaException unknown) -> onUnknownSchema(unknown, records, index);
-            case Outcome.Failed(JoinOrderException question) -> ask(question, siteOfHead());
-            case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
-        };
+        boolean done =
+                switch (window.runEvent(key, nowMillis, taskContext.draft().mayPutOffEncoding(key))) {
+                    case Outcome.Done _ -> {
+                        input.onHeadAccepted();
+                        window.headCall().lookups().onEventAccepted();
+                        yield accept(key, null);
+                    }
+                    case Outcome.Waits _ -> false;
+                    case Outcome.Late _ ->
+                        rejectsOfHead().addLate(records, index, input.watermarkMetByHead()) && accept(key, null);
+                    case Outcome.Rejected _ when isLateAndGivenUp(records, index) -> true;
+                    case Outcome.Rejected(String reason) ->
+                        reject(
+                                records,
+                                index,
+                                input.headRaisesWatermark() ? reason + DeadLetterWriter.RAISED_WATERMARK : reason);
+                    case Outcome.Failed(UnknownSchemaException unknown) -> onUnknownSchema(unknown, records, index);
+                    case Outcome.Failed(JoinOrderException question) -> ask(question, siteOfHead());
+                    case Outcome.Failed(Throwable error) -> block(siteOfHead(), "the function threw " + error, error);
+                };
         if (done) {
             placement.onPlaced();
             window.endTurn(key, false);
@@ -606,9 +610,9 @@ public final class RangeProcessor {
 
     /** An operator's remedy can make an earlier stage repeat thousands of records, too many to skip one by one if no topic takes them. */
     private boolean isLateAndGivenUp(Records records, int index) {
-        JobTopology layout = workshop.inputs().layout();
+        JobTopology layout = taskContext.inputs().layout();
         int partition = sealed.range().partition();
-        return workshop.stages().of(partition).stage().deadLetterTopic() == null
+        return taskContext.stages().of(partition).stage().deadLetterTopic() == null
                 && layout.inputs()
                         .get(layout.stageOf(partition))
                         .state()
@@ -618,7 +622,7 @@ public final class RangeProcessor {
     }
 
     private boolean skipOrBlock(Records records, int index) {
-        Optional<Remedy.SkipRecord> skip = workshop.skips().find(siteOfHead());
+        Optional<Remedy.SkipRecord> skip = taskContext.skips().find(siteOfHead());
         if (skip.isEmpty()) {
             return blockOnHang(siteOfHead());
         }
@@ -651,8 +655,8 @@ public final class RangeProcessor {
 
     private boolean onMisplaced(InputBatch batch, int index) {
         Optional<Problem> objection = MissedCounts.objectionToRejecting(
-                workshop.inputs().layout(),
-                workshop.stages().of(batch.partition()).stage().partitioner(),
+                taskContext.inputs().layout(),
+                taskContext.stages().of(batch.partition()).stage().partitioner(),
                 batch,
                 index);
         if (objection.isPresent()) {
@@ -677,9 +681,10 @@ public final class RangeProcessor {
         }
         Timer timer = due.get().timer();
         CachedKey key = cache.key(due.get().key());
-        boolean isForbidden = !workshop.skips().isEmpty() && workshop.skips().forbids(siteOf(due.get()));
+        boolean isForbidden =
+                !taskContext.skips().isEmpty() && taskContext.skips().forbids(siteOf(due.get()));
         Optional<String> skipWaits = isForbidden ? whySkipWaits(timer) : Optional.empty();
-        if (isForbidden && !(skipWaits.isPresent() && workshop.skips().allowsAnotherTry(siteOf(due.get())))) {
+        if (isForbidden && !(skipWaits.isPresent() && taskContext.skips().allowsAnotherTry(siteOf(due.get())))) {
             return skipOrBlock(key, due.get());
         }
         Outcome outcome = window.fire(key, due.get(), nowMillis);
@@ -739,7 +744,7 @@ public final class RangeProcessor {
 
     private boolean skipOrBlock(CachedKey key, KeyedTimer due) {
         CallSite site = siteOf(due);
-        Optional<Remedy.SkipRecord> skip = workshop.skips().find(site);
+        Optional<Remedy.SkipRecord> skip = taskContext.skips().find(site);
         if (skip.isEmpty()) {
             return blockOnHang(site);
         }
@@ -761,15 +766,15 @@ public final class RangeProcessor {
 
     private Optional<String> whySkipWaits(Timer timer) {
         return TimerSuccessor.of(timer, homeStage(), false)
-                .lackOfLevel(workshop.facilities().features());
+                .lackOfLevel(taskContext.termContext().features());
     }
 
     private void spendSkipsOf(CallSite site) {
-        skippedTimers.addAll(workshop.skips().onTimerSkipped(site, workshop.committer()));
+        skippedTimers.addAll(taskContext.skips().onTimerSkipped(site, taskContext.committer()));
     }
 
     private Stage<?, ?> homeStage() {
-        return workshop.stages().of(sealed.range().partition()).stage();
+        return taskContext.stages().of(sealed.range().partition()).stage();
     }
 
     private void replace(CachedKey key, KeyedTimer due, Optional<Timer> successor) {
@@ -794,7 +799,7 @@ public final class RangeProcessor {
     /** The head's records, less those that the draft holds back to combine them. */
     private List<Emitted> uncombined(CachedKey key, @Nullable KeyedTimer timer) {
         List<Emitted> emitted = window.headCall().emitted();
-        CombinedRecords combined = workshop.draft().combined();
+        CombinedRecords combined = taskContext.draft().combined();
         if (!combined.isActive()
                 || emitted.isEmpty()
                 || window.headCall().lookups().hasPassedOnAnEarlierTime()) {
@@ -804,15 +809,15 @@ public final class RangeProcessor {
                 timer == null ? input.headBatch().partition() : sealed.range().partition();
         long offset = timer == null ? input.headBatch().records().offsets()[input.headIndex()] : 0;
         long marked = Math.max(markedThrough, keys.leastWatermarkOf(key));
-        return combined.holdBack(emitted, new EmittingCall(workshop.running(), partition, offset, timer, marked));
+        return combined.holdBack(emitted, new EmittingCall(taskContext.running(), partition, offset, timer, marked));
     }
 
     private boolean accept(CachedKey key, @Nullable KeyedTimer timer) {
-        CommitDraft draft = workshop.draft();
+        CommitDraft draft = taskContext.draft();
         long commit = draft.number();
         JobCall<?, ?> done = window.headCall();
         int group = changes.add(key, done.writes());
-        tally.draftMetrics.add(done.metrics());
+        counters.draftMetrics.add(done.metrics());
         long upsert = draft.addOutputs(key.bytes(), uncombined(key, timer), key.upsertPosition(commit));
         // Only a write of this commit keeps the key in the cache, and nothing else knows of an upsert that is held for
         // it.
@@ -843,18 +848,19 @@ public final class RangeProcessor {
     }
 
     private CallSite siteOfHead() {
-        return workshop.stages()
+        return taskContext
+                .stages()
                 .siteOf(
                         input.headBatch().partition(),
                         input.headBatch().records().offsets()[input.headIndex()]);
     }
 
     private CallSite siteOf(KeyedTimer timer) {
-        return workshop.stages().siteOf(sealed.range().partition(), timer);
+        return taskContext.stages().siteOf(sealed.range().partition(), timer);
     }
 
     private boolean blockOnHang(CallSite site) {
-        return block(site, workshop.skips().hangAt(site).orElseThrow().explain(), null);
+        return block(site, taskContext.skips().hangAt(site).orElseThrow().explain(), null);
     }
 
     private boolean block(CallSite site, String why, @Nullable Throwable error) {

@@ -67,7 +67,7 @@ public final class RangeTask implements Participant {
         CLOSED
     }
 
-    private final TaskContext workshop;
+    private final TaskContext taskContext;
     private final Function<Epoch, Optional<RangeState>> frozenCopies;
     private final InputQueue input;
     private final EpochLog log;
@@ -92,21 +92,21 @@ public final class RangeTask implements Participant {
     private long closingRequestMillis;
 
     /** @param frozenCopies finds this term's closed epochs */
-    public RangeTask(TaskContext workshop, Grant grant, Function<Epoch, Optional<RangeState>> frozenCopies) {
+    public RangeTask(TaskContext taskContext, Grant grant, Function<Epoch, Optional<RangeState>> frozenCopies) {
         this.frozenCopies = frozenCopies;
-        this.workshop = workshop;
+        this.taskContext = taskContext;
         this.grant = grant;
-        this.grantedNanos = workshop.facilities().ports().loop().nanos();
+        this.grantedNanos = taskContext.termContext().ports().loop().nanos();
         this.turn = new TaskPriority(grantedNanos);
-        this.log = new EpochLog(workshop.facilities().ports().loop(), grant);
-        this.input = workshop.inputs().open(grant.range(), grant.offsetHint());
-        Network network = workshop.facilities().ports().network();
+        this.log = new EpochLog(taskContext.termContext().ports().loop(), grant);
+        this.input = taskContext.inputs().open(grant.range(), grant.offsetHint());
+        Network network = taskContext.termContext().ports().network();
         grant.sources().forEach(source -> network.connect(source.address()));
     }
 
     public void update(Grant newGrant) {
         if (grant.successors().isEmpty()) {
-            Network network = workshop.facilities().ports().network();
+            Network network = taskContext.termContext().ports().network();
             newGrant.successors().forEach(successor -> successor.address().ifPresent(network::connect));
         }
         grant = newGrant;
@@ -135,14 +135,15 @@ public final class RangeTask implements Participant {
                         .stream())
                 .toList();
         if (closings.size() == grant.predecessors().size()
-                && !workshop.inputs().layout().historyOf(epoch(), range()).awaitsStarts()) {
+                && !taskContext.inputs().layout().historyOf(epoch(), range()).awaitsStarts()) {
             if (grant.sources().stream().anyMatch(source -> !handovers.containsKey(source.epoch()))) {
                 witness(CoverageMark.CLOSING_CAME_BY_CONTROLLER);
             }
             noteFences(closings, handovers);
             inheritOutputs(closings, handovers);
             begin(
-                    workshop.inputs()
+                    taskContext
+                            .inputs()
                             .layout()
                             .startOf(grant.epoch(), grant.range(), closings)
                             .withRequestMillis(0),
@@ -202,7 +203,7 @@ public final class RangeTask implements Participant {
             if (processor.state().hasLanded() && !reportedLanded && phase == Phase.OPEN) {
                 reportedLanded = true;
                 log.landed(processor.state().lineage().bytes());
-                workshop.reportSoon().run();
+                taskContext.reportSoon().run();
             }
         }
     }
@@ -221,7 +222,7 @@ public final class RangeTask implements Participant {
             phase = Phase.RELEASED;
             closingRequestMillis = leavesRequestsOpen
                     ? requestMillis()
-                    : workshop.services().fences().boundMillis(range());
+                    : taskContext.services().fences().boundMillis(range());
         }
         return releases;
     }
@@ -237,21 +238,22 @@ public final class RangeTask implements Participant {
         if (phase != Phase.CLOSED) {
             phase = Phase.CLOSED;
             log.released(grant, closing);
-            if (workshop.facilities().features().has(Feature.WRITTEN_KEYS)) {
+            if (taskContext.termContext().features().has(Feature.WRITTEN_KEYS)) {
                 ancestors = processor().state().ancestry().handOn();
             }
         }
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
-                .forEach(address -> workshop.facilities()
+                .forEach(address -> taskContext
+                        .termContext()
                         .exchange()
                         .send(
                                 address,
                                 new Message.Handover(
-                                        workshop.facilities().instance(),
+                                        taskContext.termContext().instance(),
                                         closing,
-                                        workshop.services().fences().sinceMillis(grant.range()),
+                                        taskContext.services().fences().sinceMillis(grant.range()),
                                         pending,
                                         ancestors)));
     }
@@ -340,10 +342,10 @@ public final class RangeTask implements Participant {
 
     /** A record that is queued here has hung another worker. Read again, it stops this range before it can hang this one. */
     private void rewindIfPaused() {
-        if (!workshop.skips().isEmpty()
+        if (!taskContext.skips().isEmpty()
                 && inquiries()
                         .map(HungCall::site)
-                        .anyMatch(site -> workshop.skips().pausesTime(site)
+                        .anyMatch(site -> taskContext.skips().pausesTime(site)
                                 && sources.stream().anyMatch(source -> source.hasQueued(site)))) {
             Checkpoint reached = processor().rewind();
             if (merged != null) {
@@ -357,28 +359,29 @@ public final class RangeTask implements Participant {
         if (phase != Phase.OPEN) {
             return Stream.empty();
         }
-        return workshop.skips()
+        return taskContext
+                .skips()
                 .inquiries()
                 .filter(call -> sources.stream().anyMatch(source -> source.reads(call.site())));
     }
 
     /** An owner that hands its keys over has waited for its requests. Any other may have been fenced. */
     private void noteFences(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
-        RecentFences fences = workshop.services().fences();
+        RecentFences fences = taskContext.services().fences();
         fences.onBegun(grant.range(), closings.stream().flatMap(closing -> {
             Handed handed = handovers.get(closing.epoch());
             Optional<Long> fencedNanos = handed == null ? fences.lastNanos() : handed.fencedNanos();
             return fencedNanos.map(nanos -> RecentFences.Fence.of(nanos, closing)).stream();
         }));
-        workshop.services().lease().onBegun();
+        taskContext.services().lease().onBegun();
     }
 
     private void inheritOutputs(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
-        InheritedOutputs inherited = workshop.committer().outputs().inherited();
+        InheritedOutputs inherited = taskContext.committer().outputs().inherited();
         for (Checkpoint closing : closings) {
             Handed handed = handovers.get(closing.epoch());
             List<PendingOutputs> pending = handed == null ? inherited.listedThrough(closing) : handed.pendingOutputs();
-            inherited.onBegun(range(), pending, workshop.draft().number());
+            inherited.onBegun(range(), pending, taskContext.draft().number());
         }
     }
 
@@ -389,38 +392,46 @@ public final class RangeTask implements Participant {
 
     private long requestMillis() {
         return Math.max(
-                workshop.services().lease().boundMillis(),
-                workshop.services().fences().boundMillis(range()));
+                taskContext.services().lease().boundMillis(),
+                taskContext.services().fences().boundMillis(range()));
     }
 
     private void begin(Checkpoint start, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed) {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
-        if (workshop.inputs().layout().historyOf(epoch(), range()).hasGrown()) {
-            merged = workshop.inputs()
+        if (taskContext.inputs().layout().historyOf(epoch(), range()).hasGrown()) {
+            merged = taskContext
+                    .inputs()
                     .merge(
                             input,
                             start,
-                            workshop.stages().of(range().partition()).stage().partitioner());
+                            taskContext.stages().of(range().partition()).stage().partitioner());
         }
-        InputProgress progress = workshop.stages()
+        InputProgress progress = taskContext
+                .stages()
                 .joins()
                 .newProgress(
                         merged == null ? List.of(input) : merged.queues().toList(),
                         start,
-                        workshop.facilities().ports().witness());
+                        taskContext.termContext().ports().witness());
         RangeInput all = merged == null ? input : merged;
-        RangeLookups lookups = workshop.stages().newLookups(start, progress);
+        RangeLookups lookups = taskContext.stages().newLookups(start, progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
-                workshop.facilities(), start, grant, closings, handed, frozenCopies, workshop.committer()::restateSoon);
-        processor = new RangeProcessor(workshop, start, input, all, state, progress, lookups);
+                taskContext.termContext(),
+                start,
+                grant,
+                closings,
+                handed,
+                frozenCopies,
+                taskContext.committer()::restateSoon);
+        processor = new RangeProcessor(taskContext, start, input, all, state, progress, lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
-        workshop.committer().restateSoon();
-        workshop.wake().run();
+        taskContext.committer().restateSoon();
+        taskContext.wake().run();
         if (!grant.successors().isEmpty()) {
             witness(CoverageMark.EMPTY_EPOCH_RELEASED);
         }
@@ -428,17 +439,17 @@ public final class RangeTask implements Participant {
     }
 
     private void startSources(Checkpoint start, Frontier.Reader marks, @Nullable RangeLookups lookups) {
-        JobTopology layout = workshop.inputs().layout();
+        JobTopology layout = taskContext.inputs().layout();
         sources = start.sources(layout.locate(range().partition()).index())
                 .map(source -> new SourceReader(
-                        workshop, start, source, merged == null ? input : merged.queueOf(source), marks, lookups))
+                        taskContext, start, source, merged == null ? input : merged.queueOf(source), marks, lookups))
                 .toList();
         sources.forEach(source -> source.startAt(start));
     }
 
     private void closeInput() {
         if (merged == null) {
-            workshop.inputs().close(input);
+            taskContext.inputs().close(input);
         } else {
             merged.close();
         }
@@ -461,14 +472,15 @@ public final class RangeTask implements Participant {
             if (leavesRequestsOpen) {
                 onRequestsEnded();
             } else {
-                workshop.services().whenNoneIsOpen(grant.range(), this::onRequestsEnded);
+                taskContext.services().whenNoneIsOpen(grant.range(), this::onRequestsEnded);
             }
         }
     }
 
     /** A term keeps its own requests in order, whichever of its ranges makes them. */
     private boolean staysHere() {
-        Optional<Address> here = Optional.of(workshop.facilities().exchange().address());
+        Optional<Address> here =
+                Optional.of(taskContext.termContext().exchange().address());
         return !grant.successors().isEmpty()
                 && grant.successors().stream()
                         .allMatch(successor -> successor.address().equals(here));
@@ -479,12 +491,12 @@ public final class RangeTask implements Participant {
      * owner waits for it, as after a fence.
      */
     private boolean endsWithItsTerm() {
-        return grant.successors().isEmpty() && workshop.services().hasOpen(grant.range());
+        return grant.successors().isEmpty() && taskContext.services().hasOpen(grant.range());
     }
 
     private void onRequestsEnded() {
         requestsHaveEnded = true;
-        workshop.committer().restateNow();
+        taskContext.committer().restateNow();
     }
 
     private RangeProcessor processor() {
@@ -492,6 +504,6 @@ public final class RangeTask implements Participant {
     }
 
     private void witness(CoverageMark rare) {
-        workshop.facilities().ports().witness().saw(rare);
+        taskContext.termContext().ports().witness().saw(rare);
     }
 }

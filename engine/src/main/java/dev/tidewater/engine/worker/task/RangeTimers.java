@@ -45,14 +45,15 @@ final class RangeTimers {
 
     private int lastFiredGrain;
 
-    RangeTimers(TaskContext workshop, Slice slice, RangeCache cache, ChangedCells changes, @Nullable JoinInput join) {
+    RangeTimers(
+            TaskContext taskContext, Slice slice, RangeCache cache, ChangedCells changes, @Nullable JoinInput join) {
         this.join = join;
         this.cache = cache;
         this.changes = changes;
-        this.draft = workshop.draft();
-        this.clock = workshop.stages().clock();
-        this.eventTime = new TimerQueue(cache, slice, Timer.Domain.EVENT_TIME, clock, workshop.wake());
-        this.processingTime = new TimerQueue(cache, slice, Timer.Domain.PROCESSING_TIME, clock, workshop.wake());
+        this.draft = taskContext.draft();
+        this.clock = taskContext.stages().clock();
+        this.eventTime = new TimerQueue(cache, slice, Timer.Domain.EVENT_TIME, clock, taskContext.wake());
+        this.processingTime = new TimerQueue(cache, slice, Timer.Domain.PROCESSING_TIME, clock, taskContext.wake());
         if (join != null) {
             join.watchTimers(processingTime::earliestMillis);
         }

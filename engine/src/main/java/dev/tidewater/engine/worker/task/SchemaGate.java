@@ -35,12 +35,12 @@ final class SchemaGate {
     private List<Long> outgrown = List.of();
 
     /** @param partition as the job numbers them */
-    SchemaGate(TaskContext workshop, int partition) {
-        this.verdicts = new Verdicts(workshop, partition);
-        this.stage = workshop.stages().of(partition).stage();
-        this.running = workshop.running();
+    SchemaGate(TaskContext taskContext, int partition) {
+        this.verdicts = new Verdicts(taskContext, partition);
+        this.stage = taskContext.stages().of(partition).stage();
+        this.running = taskContext.running();
         this.partition = partition;
-        this.outputSchemas = new OutputSchemas(stage, workshop.inputs()::layout);
+        this.outputSchemas = new OutputSchemas(stage, taskContext.inputs()::layout);
     }
 
     /** Forgets why it last waited. */

@@ -67,7 +67,7 @@ final class SourceReader implements TimeLeaps.Surroundings {
                 .broadcasts()
                 .newDryCallGate(
                         context.stages().of(partition).stage(),
-                        context.facilities().ports().loop()::nanos);
+                        context.termContext().ports().loop()::nanos);
         boolean isAlone = start.range().slice().equals(Slice.ALL) && !history.hasGrown();
         Checkpoint own = start.in(source);
         this.usedTimes = new UsedTimes(
@@ -92,7 +92,7 @@ final class SourceReader implements TimeLeaps.Surroundings {
                         marks,
                         lookups);
         rule.ifPresent(
-                it -> it.awaitSendersFor(context.facilities().ports().log().reconnectTime()));
+                it -> it.awaitSendersFor(context.termContext().ports().log().reconnectTime()));
         queue.start(checkpoint.in(source), rule);
     }
 
@@ -122,7 +122,7 @@ final class SourceReader implements TimeLeaps.Surroundings {
     @Override
     public boolean isBelieved(long offset) {
         // Below that level nobody could answer the question.
-        return !context.facilities().features().has(Feature.BELIEVED_TIMES)
+        return !context.termContext().features().has(Feature.BELIEVED_TIMES)
                 || queue.hasReadPast(offset)
                 || context.skips().vouchesForTime(siteOf(offset));
     }
@@ -146,12 +146,12 @@ final class SourceReader implements TimeLeaps.Surroundings {
 
     @Override
     public void read(long offset, int maxBytes, Consumer<Result<Records>> then) {
-        context.facilities().ports().log().read(context.inputs().layout().source(partition), offset, maxBytes, then);
+        context.termContext().ports().log().read(context.inputs().layout().source(partition), offset, maxBytes, then);
     }
 
     @Override
     public long nanos() {
-        return context.facilities().ports().loop().nanos();
+        return context.termContext().ports().loop().nanos();
     }
 
     private boolean mayRunAhead(CallSite site) {

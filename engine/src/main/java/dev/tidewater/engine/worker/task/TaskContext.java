@@ -16,10 +16,10 @@ import dev.tidewater.engine.worker.migration.TermContext;
  * @param reportSoon tells the controller before the next heartbeat would
  */
 public record TaskContext(
-        TermContext facilities,
+        TermContext termContext,
         Stages stages,
         ServiceRequests services,
-        LatencyLog pulse,
+        LatencyLog latencyLog,
         InputFetcher inputs,
         CommitDraft draft,
         Committer committer,

@@ -26,10 +26,10 @@ final class Verdicts {
     private final Partition partition;
 
     /** @param jobPartition as the job numbers them */
-    Verdicts(TaskContext workshop, int jobPartition) {
-        JobTopology layout = workshop.stages().layout();
-        this.inputs = workshop.inputs();
-        this.stage = workshop.stages().of(jobPartition).stage();
+    Verdicts(TaskContext taskContext, int jobPartition) {
+        JobTopology layout = taskContext.stages().layout();
+        this.inputs = taskContext.inputs();
+        this.stage = taskContext.stages().of(jobPartition).stage();
         this.stageNumber = layout.stageOf(jobPartition);
         this.partition = layout.locate(jobPartition);
     }

@@ -30,9 +30,9 @@ import java.util.TreeMap;
  */
 final class KeyGroupTimers {
     /** Not counting those that have been shown to a look ahead, which bounds them itself. */
-    static final int MOST_NEAR = 64;
+    static final int MAX_NEAR = 64;
 
-    private static final int MOST_NEAR_BYTES = MOST_NEAR * CellNames.USUAL_BYTES;
+    private static final int MAX_NEAR_BYTES = MAX_NEAR * CellNames.USUAL_BYTES;
 
     private static final int READ_BYTES = 512;
 
@@ -128,7 +128,7 @@ final class KeyGroupTimers {
 
     /** Lets the next read take a timer that is too large to be near. Returns whether such a timer is next. */
     boolean admitLarge() {
-        if (unshownCount() > 0 || droppedBytes <= MOST_NEAR_BYTES) {
+        if (unshownCount() > 0 || droppedBytes <= MAX_NEAR_BYTES) {
             return false;
         }
         admittedMillis = OptionalLong.of(KeyedTimer.timeOf(horizon));
@@ -171,7 +171,7 @@ final class KeyGroupTimers {
 
     /** Moves the horizon on until it has passed so many timers that are not shown yet. Returns false if that needs a {@link #load}. */
     boolean readOn(int timers) {
-        while (unshownCount() < timers && unshownBytes + droppedBytes <= MOST_NEAR_BYTES && !isAtEnd()) {
+        while (unshownCount() < timers && unshownBytes + droppedBytes <= MAX_NEAR_BYTES && !isAtEnd()) {
             CachedKey cached = cache.key(key);
             PageQuery query = queryOf(READ_BYTES);
             if (!cache.knows(cached, LoadedPages.NONE, query)) {
@@ -224,7 +224,7 @@ final class KeyGroupTimers {
     }
 
     private PageQuery queryOf(int bytes) {
-        return new PageQuery(key, horizon, end, bytes).withMaxNameBytes(awaitsTheAdmitted() ? 0 : MOST_NEAR_BYTES);
+        return new PageQuery(key, horizon, end, bytes).withMaxNameBytes(awaitsTheAdmitted() ? 0 : MAX_NEAR_BYTES);
     }
 
     private void take(Page page) {
@@ -240,7 +240,7 @@ final class KeyGroupTimers {
                     .ifPresent(hold -> holds.put(near.getLast(), hold));
         }
         horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
-        droppedBytes = horizon.length > MOST_NEAR_BYTES && !awaitsTheAdmitted() ? horizon.length : 0;
+        droppedBytes = horizon.length > MAX_NEAR_BYTES && !awaitsTheAdmitted() ? horizon.length : 0;
         // After an empty page, a shorter horizon would lead to that page again.
         if (page.cells().length > 0) {
             shortenHorizon();
@@ -249,10 +249,10 @@ final class KeyGroupTimers {
     }
 
     private void trim() {
-        while (unshownCount() > MOST_NEAR || (unshownBytes > MOST_NEAR_BYTES && !holdsOnlyTheAdmitted())) {
+        while (unshownCount() > MAX_NEAR || (unshownBytes > MAX_NEAR_BYTES && !holdsOnlyTheAdmitted())) {
             horizon = near.removeLast();
             holds.remove(horizon);
-            droppedBytes = unshownBytes > MOST_NEAR_BYTES ? horizon.length : 0;
+            droppedBytes = unshownBytes > MAX_NEAR_BYTES ? horizon.length : 0;
             unshownBytes -= horizon.length;
             shortenHorizon();
         }

@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class TimerQueue {
     /** How many timers a grain is to know beyond those that it has shown, so that a look ahead seldom waits for it. */
-    private static final int TIMERS_AHEAD = KeyGroupTimers.MOST_NEAR / 2;
+    private static final int TIMERS_AHEAD = KeyGroupTimers.MAX_NEAR / 2;
 
     private final int firstGrain;
     private final KeyGroupTimers[] grains;

@@ -26,7 +26,7 @@ enum LoadTrace {
     static final LoadPolicy.Limits LIMITS = new LoadPolicy.Limits(100, 500, 15_000);
 
     private static final double BASE = 200 * LIMITS.eventsPerWorker();
-    private static final double MOST_PER_WORKER = 1.5 * LIMITS.eventsPerWorker();
+    private static final double MAX_PER_WORKER = 1.5 * LIMITS.eventsPerWorker();
     private static final int SECONDS_TO_START_A_MACHINE = 120;
 
     /**
@@ -55,7 +55,7 @@ enum LoadTrace {
             long events = Math.round(BASE * noise * (this == DRIFT ? 1 + drift : level(second)));
             int working = Math.min(wanted[second], wanted[Math.max(0, second - SECONDS_TO_START_A_MACHINE)]);
             arrived += events;
-            backlog = Math.max(0, backlog + events - Math.round(working * MOST_PER_WORKER));
+            backlog = Math.max(0, backlog + events - Math.round(working * MAX_PER_WORKER));
             behind += backlog > 10 * BASE * (this == BATCHES ? 8 : 1) ? 1 : 0;
             workerSeconds += wanted[second];
             long nanos = Duration.ofSeconds(second).toNanos();

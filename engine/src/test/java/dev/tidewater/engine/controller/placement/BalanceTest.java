@@ -40,7 +40,7 @@ class BalanceTest {
 
             fleet.lose(lostFirst).lose(lostNext).rescale(120);
 
-            assertThat(fleet.mostSources()).isLessThanOrEqualTo(FewerSources.MOST_SOURCES + 1);
+            assertThat(fleet.mostSources()).isLessThanOrEqualTo(FewerSources.MAX_SOURCES + 1);
             assertThat(fleet.busiest()).isLessThan(1.15);
         }
     }

@@ -11,14 +11,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The three limits of a plan, through what a job meets in its life, for the numbers of partitions at which they are tightest. */
 class SequenceTest {
-    private static final double MOST_READS = 1.5;
+    private static final double MAX_READS = 1.5;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 5, 8, 11, 24, 50, 200})
     void aJobStartsWithinTheLimitsWheneverPartitionsOutnumberWorkers(int workers) {
         for (int partitions = workers + 1; partitions <= 2 * workers; partitions++) {
             Fleet fleet = evenFleet(partitions, workers);
-            assertThat(fleet.timesRead()).as("%d partitions", partitions).isLessThanOrEqualTo(MOST_READS);
+            assertThat(fleet.timesRead()).as("%d partitions", partitions).isLessThanOrEqualTo(MAX_READS);
             assertThat(fleet.busiest()).as("%d partitions", partitions).isLessThan(1.15);
         }
     }
@@ -43,8 +43,8 @@ class SequenceTest {
         partitionCounts(few, many).forEach(partitions -> {
             Fleet fleet = evenFleet(partitions, few);
             for (int day = 0; day < 3; day++) {
-                assertWithinLimits(fleet.withRatesDifferingBy(0.1).rescale(many), partitions, MOST_READS);
-                assertWithinLimits(fleet.withRatesDifferingBy(0.1).rescaleFromTheEnd(few), partitions, MOST_READS);
+                assertWithinLimits(fleet.withRatesDifferingBy(0.1).rescale(many), partitions, MAX_READS);
+                assertWithinLimits(fleet.withRatesDifferingBy(0.1).rescaleFromTheEnd(few), partitions, MAX_READS);
             }
         });
     }
@@ -72,7 +72,7 @@ class SequenceTest {
                 .rescale(320);
         for (int workers : new int[] {160, 40, 10}) {
             fleet.withRatesDifferingBy(ratesDifferingBy).rescaleFromTheEnd(workers);
-            assertWithinLimits(fleet, 320, MOST_READS);
+            assertWithinLimits(fleet, 320, MAX_READS);
         }
     }
 
@@ -83,7 +83,7 @@ class SequenceTest {
         partitionCounts(few, many).forEach(partitions -> {
             Fleet fleet = evenFleet(partitions, few).rescale(many).rescale(few);
             assertWithinLimits(fleet, partitions, 2.3);
-            assertThat(fleet.balance().timesRead()).isLessThanOrEqualTo(MOST_READS);
+            assertThat(fleet.balance().timesRead()).isLessThanOrEqualTo(MAX_READS);
             assertThat(fleet.busiest()).isLessThan(1.15);
             assertThat(fleet.balance().changed()).isEmpty();
         });
@@ -98,17 +98,17 @@ class SequenceTest {
                 assertWithinLimits(fleet.loseOne(), partitions, 1.9);
                 assertWithinLimits(fleet.rescale(workers), partitions, 1.8);
             }
-            assertThat(fleet.balance().timesRead()).isLessThanOrEqualTo(MOST_READS);
+            assertThat(fleet.balance().timesRead()).isLessThanOrEqualTo(MAX_READS);
         });
     }
 
     @Test
     void aRebalanceGathersLittleWhenLittleIsEnough() {
         Fleet fleet = evenFleet(431, 200).rescale(320);
-        while (fleet.timesRead() <= MOST_READS) {
+        while (fleet.timesRead() <= MAX_READS) {
             fleet.loseOne();
         }
-        assertThat(fleet.balance().timesRead()).isLessThanOrEqualTo(MOST_READS);
+        assertThat(fleet.balance().timesRead()).isLessThanOrEqualTo(MAX_READS);
         assertThat(fleet.moved()).isLessThan(0.1);
     }
 

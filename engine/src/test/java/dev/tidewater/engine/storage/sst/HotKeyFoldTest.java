@@ -58,7 +58,7 @@ class HotKeyFoldTest {
                 "older",
                 keys.stream().map(key -> Cells.group(key, model.get(key))).toList());
         List<byte[]> sections = new ArrayList<>();
-        for (int group = 0; group < 5 * SstFlush.MOST_OPEN_GROUPS + 1; group++) {
+        for (int group = 0; group < 5 * SstFlush.MAX_OPEN_GROUPS + 1; group++) {
             String key = keys.get(random.nextInt(2));
             NavigableMap<byte[], byte[]> cells = Cells.none();
             int at = random.nextInt(ENTRIES);

@@ -44,7 +44,7 @@ class CommitSizeLimitTest {
 
         countSlowCommits(shipped, false);
 
-        assertThat(shipped.bytes()).isEqualTo(Settings.MOST_COMMIT_BYTES);
+        assertThat(shipped.bytes()).isEqualTo(Settings.MAX_COMMIT_BYTES);
     }
 
     private static void countSlowCommits(CommitSizeLimit room, boolean throttled) {

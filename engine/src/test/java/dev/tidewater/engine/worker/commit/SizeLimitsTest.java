@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** The limit on an event is the same whether or not its key is hot, and the fullest commit fits the journal. */
 class SizeLimitsTest {
-    private static final int MOST_VALUE_BYTES = 4096;
+    private static final int MAX_VALUE_BYTES = 4096;
 
     private final CopyingCodec<byte[]> codec = new CopyingCodec<>() {
         @Override
@@ -37,7 +37,7 @@ class SizeLimitsTest {
 
         @Override
         public int maxBytes() {
-            return MOST_VALUE_BYTES;
+            return MAX_VALUE_BYTES;
         }
     };
 
@@ -92,14 +92,14 @@ class SizeLimitsTest {
     void tooManyLargeWritesFailHotOrCold() {
         requireHotAndCold(Outcome.Failed.class, context -> {
             for (int i = 0; i < 2_100; i++) {
-                context.state(value).set(new byte[MOST_VALUE_BYTES]);
+                context.state(value).set(new byte[MAX_VALUE_BYTES]);
             }
         });
     }
 
     @Test
     void theFullestCommitFitsOneAppend() {
-        Consumer<Context> write = context -> context.state(value).set(new byte[MOST_VALUE_BYTES]);
+        Consumer<Context> write = context -> context.state(value).set(new byte[MAX_VALUE_BYTES]);
         CachedKey first = commit.newKey("first");
         commit.accept(first, write);
         while (commit.draft.mayPutOffEncoding(first)) {
@@ -108,7 +108,7 @@ class SizeLimitsTest {
             commit.accept(key, context -> context.state(value).set(new byte[1]));
             commit.accept(key, write);
         }
-        while (commit.draft.bytes() < Settings.MOST_COMMIT_BYTES - 2_000) {
+        while (commit.draft.bytes() < Settings.MAX_COMMIT_BYTES - 2_000) {
             commit.accept(first, context -> context.emit(appends, "k", new byte[1_000]));
         }
         CachedKey huge = commit.newKey("k".repeat(2_000_000));

@@ -74,7 +74,7 @@ final class AgingRange implements Tasks {
     private final List<NavigableMap<Integer, byte[]>> meters = new ArrayList<>();
     private final Ports ports;
     private final Settings settings;
-    private final LocalSstFiles shelf;
+    private final LocalSstFiles localFiles;
     private final int slots;
     private final long liveBytes;
     private RangeManifest lineage;
@@ -91,7 +91,7 @@ final class AgingRange implements Tasks {
         };
         this.ports = new Ports(loop, null, null, this, disk, store, new Random(1));
         this.settings = withFilesOf(fileBytes);
-        this.shelf = new LocalSstFiles(ports, settings, "job", new Term(1), new FeatureGate(0));
+        this.localFiles = new LocalSstFiles(ports, settings, "job", new Term(1), new FeatureGate(0));
         this.slots = slots;
         begin(Checkpoint.empty(new Epoch(1), Range.whole(0), 0));
         IntStream.range(0, meterCount).forEach(_ -> meters.add(new TreeMap<>()));
@@ -167,7 +167,7 @@ final class AgingRange implements Tasks {
     void assertEveryMeterIsRight() throws IOException {
         for (int meter = 0; meter < meters.size(); meter++) {
             PageQuery all = new PageQuery(keyOf(meter), STATE, CellNames.endOfState(STATE), Integer.MAX_VALUE);
-            assertThat(shelf.files().read(lineage.layers(), all).cells())
+            assertThat(localFiles.files().read(lineage.layers(), all).cells())
                     .isEqualTo(cellsOf(meters.get(meter)).toArray());
         }
     }
@@ -184,8 +184,8 @@ final class AgingRange implements Tasks {
     }
 
     private void begin(Checkpoint start) {
-        lineage = new RangeManifest(start, new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN), shelf);
-        compactor = new Compactor(ColumnFamily.ENTRIES, ports, settings, lineage, shelf, () -> false, () -> {});
+        lineage = new RangeManifest(start, new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN), localFiles);
+        compactor = new Compactor(ColumnFamily.ENTRIES, ports, settings, lineage, localFiles, () -> false, () -> {});
     }
 
     private long flush(int newSlots) throws IOException {
@@ -203,7 +203,8 @@ final class AgingRange implements Tasks {
             }
             Groups.write(groups, Keys.hash(keyOf(meter)), keyOf(meter), cellsOf(changes));
         }
-        SstFile file = shelf.files()
+        SstFile file = localFiles
+                .files()
                 .fold("flush-" + flushes++, ColumnFamily.ENTRIES, Slice.ALL, List.of(groups.toArray()))
                 .orElseThrow();
         lineage.snapshotSaved(List.of(SstView.of(file)), flushes);

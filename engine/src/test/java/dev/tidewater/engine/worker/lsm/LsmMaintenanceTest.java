@@ -56,14 +56,14 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
 
     private final Deque<Runnable> ready = new ArrayDeque<>();
     private final List<Runnable> longMerges = new ArrayList<>();
-    private final TermCounters tally = new TermCounters();
+    private final TermCounters counters = new TermCounters();
     private final Ports ports = new Ports(this, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final LocalSstFiles shelf = new LocalSstFiles(ports, SETTINGS, "job", new Term(1), new FeatureGate(0));
+    private final LocalSstFiles localFiles = new LocalSstFiles(ports, SETTINGS, "job", new Term(1), new FeatureGate(0));
     private final RangeManifest lineage = new RangeManifest(
             Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
             new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
-            shelf);
-    private final LsmMaintenance upkeep = new LsmMaintenance(ports, SETTINGS, lineage, shelf, tally, this);
+            localFiles);
+    private final LsmMaintenance upkeep = new LsmMaintenance(ports, SETTINGS, lineage, localFiles, counters, this);
     private long commit;
     private boolean nextTaskFails;
 
@@ -72,12 +72,12 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
         while (longMerges.isEmpty()) {
             snapshot("history-" + commit, 10_000);
         }
-        long mergesBefore = tally.merges;
+        long mergesBefore = counters.merges;
         for (int i = 0; i < 200; i++) {
             snapshot("hot", 100);
             assertThat(upkeep.isFarBehind()).isFalse();
         }
-        assertThat(tally.merges).isGreaterThan(mergesBefore);
+        assertThat(counters.merges).isGreaterThan(mergesBefore);
         assertThat(longMerges).hasSize(1);
 
         int layersBefore = lineage.layers().size();
@@ -93,10 +93,10 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
 
     @Test
     void aSnapshotThatIsUploadedBeforeAnEarlierOneWaitsForIt() throws IOException {
-        long unsettled = shelf.settledBelow();
+        long unsettled = localFiles.settledBelow();
         Runnable earlier = startTwoSnapshotsAndUploadTheLater();
         assertThat(lineage.layers()).isEmpty();
-        assertThat(shelf.settledBelow()).isEqualTo(unsettled);
+        assertThat(localFiles.settledBelow()).isEqualTo(unsettled);
 
         earlier.run();
         runReady();
@@ -121,7 +121,8 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
         runReady();
         assertThat(lineage.layers()).isEmpty();
         assertThat(lineage.recent()).hasSize(3);
-        assertThat(shelf.settledBelow()).isEqualTo(2L * ColumnFamily.ofState().size());
+        assertThat(localFiles.settledBelow())
+                .isEqualTo(2L * ColumnFamily.ofState().size());
     }
 
     /** Returns the task that writes the earlier one. */
@@ -164,7 +165,8 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
 
     private byte[] valueOf(String key) throws IOException {
         byte[] name = CellNames.startOf("value");
-        Page page = shelf.files()
+        Page page = localFiles
+                .files()
                 .read(
                         lineage.layers(),
                         new PageQuery(key.getBytes(StandardCharsets.UTF_8), name, CellNames.after(name), 1));

@@ -31,12 +31,12 @@ import org.junit.jupiter.api.Test;
 class RangeManifestTest implements Tasks {
     private final ManualLoop loop = new ManualLoop();
     private final Ports ports = new Ports(loop, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final LocalSstFiles shelf =
+    private final LocalSstFiles localFiles =
             new LocalSstFiles(ports, Settings.DEFAULTS, "job", new Term(1), new FeatureGate(0));
     private final RangeManifest lineage = new RangeManifest(
             Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
             new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
-            shelf);
+            localFiles);
     private final SstView older = layer("older", ColumnFamily.ENTRIES);
     private final SstView newer = layer("newer", ColumnFamily.ENTRIES);
     private final SstView workingSet = layer("working-set", ColumnFamily.WORKING_SET);
@@ -131,11 +131,11 @@ class RangeManifestTest implements Tasks {
     }
 
     private int tasksTwoDaysAfterADeletion() {
-        Compactor merges =
-                new Compactor(ColumnFamily.ENTRIES, ports, Settings.DEFAULTS, lineage, shelf, () -> false, () -> {});
+        Compactor merges = new Compactor(
+                ColumnFamily.ENTRIES, ports, Settings.DEFAULTS, lineage, localFiles, () -> false, () -> {});
         SstFile deletion = new SstFile("deletion", 1, 1, Slice.ALL, ColumnFamily.ENTRIES, 1, 1);
         lineage.snapshotSaved(List.of(new SstView(deletion, Slice.ALL)), 2);
-        lineage.layers().forEach(shelf.files()::markLocal);
+        lineage.layers().forEach(localFiles.files()::markLocal);
         merges.startIfDue();
         assertThat(tasks).isZero();
 

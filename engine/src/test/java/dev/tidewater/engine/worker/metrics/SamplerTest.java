@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class SamplerTest {
     private static final Range RANGE = Range.whole(3);
 
-    private final TermCounters tally = new TermCounters();
+    private final TermCounters counters = new TermCounters();
     private long millis = 1_000_000;
     private int samples;
     private final Sampler sampler = new Sampler(
@@ -39,7 +39,7 @@ class SamplerTest {
                 @Override
                 public void schedule(long delayNanos, Runnable action) {}
             },
-            tally,
+            counters,
             new FeatureGate(Feature.LATEST_LEVEL));
 
     @Test
@@ -110,7 +110,7 @@ class SamplerTest {
     private Vitals second(int events, IntFunction<String> key, IntToLongFunction waitMillis) {
         millis += 1000;
         for (int event = 0; event < events; event++) {
-            tally.events++;
+            counters.events++;
             if (sampler.wantsThisEvent()) {
                 samples++;
                 sampler.sample(

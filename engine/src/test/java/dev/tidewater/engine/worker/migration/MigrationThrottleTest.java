@@ -25,7 +25,7 @@ class MigrationThrottleTest {
 
     private final ManualLoop loop = new ManualLoop();
     private final Random random = new Random(1);
-    private final MigrationThrottle pacer = new MigrationThrottle(loop, Settings.DEFAULTS);
+    private final MigrationThrottle throttle = new MigrationThrottle(loop, Settings.DEFAULTS);
     private CopyRank rank = CopyRank.ofFiles(false, 0);
     private boolean overloaded = true;
     private long linkFreeAt;
@@ -69,8 +69,8 @@ class MigrationThrottleTest {
         }
         for (long tick = 1; tick <= 40; tick++) {
             loop.runFor(50 * MILLI);
-            pacer.onStoreReads(20 * tick);
-            pacer.tick(1L << 32, 0);
+            throttle.onStoreReads(20 * tick);
+            throttle.tick(1L << 32, 0);
         }
 
         assertThat(movedBytes / 1e6 / 2).isBetween(170.0, 220.0);
@@ -84,7 +84,7 @@ class MigrationThrottleTest {
             pull(1000, 1);
         }
         while (movedBytes < moveBytes) {
-            pacer.tick(moveBytes - movedBytes, 0);
+            throttle.tick(moveBytes - movedBytes, 0);
             loop.runFor(Settings.DEFAULTS.tickInterval().toNanos());
             assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos());
         }
@@ -110,7 +110,7 @@ class MigrationThrottleTest {
         for (int piece = 0; piece < 8; piece++) {
             answerAgainAndAgain(CopyRank.SPANS, () -> {});
         }
-        pacer.answer(rank, PIECE_BYTES, () -> movedBytes++);
+        throttle.answer(rank, PIECE_BYTES, () -> movedBytes++);
         tickFor(4, 1 << 30);
         assertThat(movedBytes).isOne();
         assertThat(loop.nanos())
@@ -120,17 +120,17 @@ class MigrationThrottleTest {
     @Test
     void aQueuedPieceGoesAtOnceWhenItsSourceIsLostAndEventsWaitForIt() {
         for (int piece = 0; piece < 64; piece++) {
-            pacer.ask(() -> CopyRank.SPANS, PIECE_BYTES, ended -> {});
+            throttle.ask(() -> CopyRank.SPANS, PIECE_BYTES, ended -> {});
         }
-        pacer.ask(() -> rank, PIECE_BYTES, ended -> movedBytes++);
-        pacer.hurryLostWorkingSets();
-        pacer.tick(1 << 30, 0);
+        throttle.ask(() -> rank, PIECE_BYTES, ended -> movedBytes++);
+        throttle.hurryLostWorkingSets();
+        throttle.tick(1 << 30, 0);
         loop.runFor(50 * MILLI);
         assertThat(movedBytes).isZero();
 
         rank = CopyRank.LOST_WORKING_SET;
-        pacer.hurryLostWorkingSets();
-        pacer.tick(1 << 30, 0);
+        throttle.hurryLostWorkingSets();
+        throttle.tick(1 << 30, 0);
         loop.runFor(MILLI);
         assertThat(movedBytes).isOne();
     }
@@ -140,17 +140,17 @@ class MigrationThrottleTest {
         overload(0.3);
         answerAgainAndAgain(CopyRank.WORKING_SET, () -> movedBytes += PIECE_BYTES);
         assertThat(megabytesPerSecondOver(5)).isGreaterThan(13);
-        assertThat(pacer.takePrefetchTurn()).isFalse();
+        assertThat(throttle.takePrefetchTurn()).isFalse();
 
         overloaded = false;
         tickFor(1, 0);
-        assertThat(pacer.takePrefetchTurn()).isTrue();
+        assertThat(throttle.takePrefetchTurn()).isTrue();
     }
 
     @Test
     void noFileIsAskedForWhileABriefIsOnItsWay() {
-        pacer.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> loop.schedule(80 * MILLI, ended));
-        pacer.ask(() -> rank, PIECE_BYTES, ended -> movedBytes++);
+        throttle.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> loop.schedule(80 * MILLI, ended));
+        throttle.ask(() -> rank, PIECE_BYTES, ended -> movedBytes++);
 
         loop.runFor(75 * MILLI);
         assertThat(movedBytes).isZero();
@@ -161,9 +161,9 @@ class MigrationThrottleTest {
     @Test
     void answersGoOutWhileAsksWaitForTheirOwn() {
         for (int piece = 0; piece < 64; piece++) {
-            pacer.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> {});
+            throttle.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> {});
         }
-        pacer.answer(rank, PIECE_BYTES, () -> movedBytes++);
+        throttle.answer(rank, PIECE_BYTES, () -> movedBytes++);
         loop.runFor(1000 * MILLI);
         assertThat(movedBytes).isOne();
     }
@@ -283,10 +283,10 @@ class MigrationThrottleTest {
     void theDeadlineOfASourceThatExitsOutranksEventsIfItCanBeMet() {
         transfer(false);
         overload(0.3);
-        pacer.onSourceLeaving(120_000);
+        throttle.onSourceLeaving(120_000);
         assertThat(megabytesPerSecondOver(5)).isGreaterThan(50);
 
-        pacer.onSourceLeaving(10_000);
+        throttle.onSourceLeaving(10_000);
         tickFor(1, LARGE_MOVE_BYTES);
         assertThat(megabytesPerSecondOver(5)).isLessThan(5);
     }
@@ -307,7 +307,7 @@ class MigrationThrottleTest {
     @Test
     void aSourceThatKeepsPiecesWaitingDoesNotHoldUpTheOthers() {
         for (int piece = 0; piece < 8; piece++) {
-            pacer.ask(() -> rank, PIECE_BYTES, ended -> {});
+            throttle.ask(() -> rank, PIECE_BYTES, ended -> {});
         }
         transfer(false);
 
@@ -325,8 +325,8 @@ class MigrationThrottleTest {
     }
 
     private void fetchInAQueue(LongSupplier ageNanos) {
-        pacer.onFetched(ANSWER, true);
-        pacer.onEventWaiting(ageNanos.getAsLong());
+        throttle.onFetched(ANSWER, true);
+        throttle.onEventWaiting(ageNanos.getAsLong());
         loop.schedule(10 * MILLI, () -> fetchInAQueue(ageNanos));
     }
 
@@ -335,13 +335,13 @@ class MigrationThrottleTest {
     }
 
     private void serveMisses() {
-        pacer.onMissesAnswered(ANSWER);
+        throttle.onMissesAnswered(ANSWER);
         loop.schedule(10 * MILLI, this::serveMisses);
     }
 
     private long moveUntil(long bytes) {
         while (movedBytes < bytes) {
-            pacer.tick(LARGE_MOVE_BYTES - movedBytes, 0);
+            throttle.tick(LARGE_MOVE_BYTES - movedBytes, 0);
             loop.runFor(50 * MILLI);
         }
         return loop.nanos();
@@ -358,13 +358,13 @@ class MigrationThrottleTest {
         if (overloaded) {
             loop.wasBusyFor(MILLI);
             loop.waitedForACore((long) (shareWithoutACore * MILLI));
-            pacer.onEventWaiting(1000 * MILLI);
+            throttle.onEventWaiting(1000 * MILLI);
             loop.schedule(MILLI, () -> overload(shareWithoutACore));
         }
     }
 
     private void pull(int megabytesPerSecond, int answerMillis) {
-        pacer.ask(
+        throttle.ask(
                 () -> rank,
                 PIECE_BYTES,
                 ended -> loop.schedule(answerMillis * MILLI, () -> {
@@ -379,7 +379,7 @@ class MigrationThrottleTest {
     }
 
     private void answerAgainAndAgain(CopyRank rank, Runnable onAnswered) {
-        pacer.answer(rank, PIECE_BYTES, () -> {
+        throttle.answer(rank, PIECE_BYTES, () -> {
             onAnswered.run();
             loop.schedule(10 * MILLI, () -> answerAgainAndAgain(rank, onAnswered));
         });
@@ -388,13 +388,13 @@ class MigrationThrottleTest {
     private void tickFor(int seconds, long bytesToMove) {
         for (int ticks = 0; ticks < 20 * seconds; ticks++) {
             loop.runFor(50 * MILLI);
-            pacer.tick(bytesToMove, 0);
+            throttle.tick(bytesToMove, 0);
         }
     }
 
     private boolean isPressedAfter(int seconds, long bytesToMove) {
         tickFor(seconds, bytesToMove);
-        return pacer.isPressed();
+        return throttle.isPressed();
     }
 
     private void work(double shareForEvents, double secondsPerByte, long chargedBytes) {
@@ -406,13 +406,13 @@ class MigrationThrottleTest {
     private void commit() {
         long latency = Math.max(0, linkFreeAt - loop.nanos()) + (long) ((6 + 6 * random.nextExponential()) * MILLI);
         loop.schedule(latency, () -> {
-            pacer.onCommit(latency);
+            throttle.onCommit(latency);
             commit();
         });
     }
 
     private void tick(long bytesToMove) {
-        pacer.tick(bytesToMove, 0);
+        throttle.tick(bytesToMove, 0);
         loop.schedule(Settings.DEFAULTS.tickInterval(), () -> tick(movedBytes > 0 ? 1 << 30 : 0));
     }
 }

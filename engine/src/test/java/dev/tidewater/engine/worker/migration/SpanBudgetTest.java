@@ -51,7 +51,7 @@ class SpanBudgetTest implements Tasks, Network {
     private final MemoryLog log = new MemoryLog(loop, 8, _ -> true);
     private final Ports ports =
             new Ports(loop, withASilentPartition(log), this, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final TermContext facilities = TermContext.open(
+    private final TermContext termContext = TermContext.open(
             ports,
             Settings.DEFAULTS,
             TOPICS,
@@ -126,7 +126,7 @@ class SpanBudgetTest implements Tasks, Network {
         Range range = Range.whole(number);
         Grant grant = new Grant(epoch, range, List.of(), -1, List.of(), List.of(), false);
         RangeState state = new RangeState(
-                facilities,
+                termContext,
                 Checkpoint.empty(epoch, range, 0).withLineage(List.of(), List.of(spans)),
                 grant,
                 List.of(),

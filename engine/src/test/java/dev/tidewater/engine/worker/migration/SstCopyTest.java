@@ -67,7 +67,7 @@ class SstCopyTest implements Tasks, Network {
     private final MemoryDisk disk = new MemoryDisk();
     private final MemoryStore store = new MemoryStore();
     private Listener listener;
-    private TermContext facilities;
+    private TermContext termContext;
     private RangeManifest lineage;
     private long landedAt;
     private int failedTasks;
@@ -93,7 +93,7 @@ class SstCopyTest implements Tasks, Network {
         finishAfterTheFirstSeconds(copyOf(SstView.of(runOfManyKeys()), 1));
 
         assertThat(lineage.isLocal()).isTrue();
-        assertThat(facilities.tally().twinReads).isPositive();
+        assertThat(termContext.counters().twinReads).isPositive();
     }
 
     @Test
@@ -127,10 +127,10 @@ class SstCopyTest implements Tasks, Network {
     void aRunThatArrivedDamagedIsCopiedAgainFromTheStoreAndNotFromItsSource() throws IOException {
         SstView layer = runDamagedAtTheSource(false);
         SstCopy copy = copyOf(layer, 1);
-        SstFiles files = facilities.shelf().files();
+        SstFiles files = termContext.localFiles().files();
 
         finish(copy);
-        assertThat(facilities.tally().twinReads).isZero();
+        assertThat(termContext.counters().twinReads).isZero();
         files.read(List.of(layer), QUERY);
         assertThat(lineage.isLocal()).isFalse();
 
@@ -153,8 +153,12 @@ class SstCopyTest implements Tasks, Network {
         List<Slice> parts = List.of(new Slice(0, cut), new Slice(cut, Keys.HASH_LIMIT));
         finish(copyOf(new SstView(soundRun(), Slice.ALL), parts));
         assertThat(lineage.isLocal()).isTrue();
-        assertThat(facilities.tally().twinReads).isZero();
-        assertThat(facilities.shelf().files().read(lineage.layers(), QUERY).cells())
+        assertThat(termContext.counters().twinReads).isZero();
+        assertThat(termContext
+                        .localFiles()
+                        .files()
+                        .read(lineage.layers(), QUERY)
+                        .cells())
                 .isNotEmpty();
     }
 
@@ -182,18 +186,18 @@ class SstCopyTest implements Tasks, Network {
         finish(copyOf(new SstView(run, new Slice(0, Keys.HASH_LIMIT / 4 * 3)), 1));
 
         SstCopy ofTheWhole = copyOf(new SstView(run, Slice.ALL), 1);
-        facilities.shelf().leftovers().add("run");
+        termContext.localFiles().leftovers().add("run");
         finish(ofTheWhole);
 
         assertThat(lineage.isLocal()).isTrue();
-        assertThat(facilities.tally().movedBytes).isBetween(1L, run.size() / 3);
+        assertThat(termContext.counters().movedBytes).isBetween(1L, run.size() / 3);
     }
 
     @Test
     void keysAreReadFromTheDiskAsSoonAsTheirPartOfAFileIsThere() throws IOException {
         List<SstView> layers = List.of(new SstView(runOfManyKeys(), Slice.ALL));
         SstCopy copy = copyOf(layers.getFirst(), 1);
-        SstFiles files = facilities.shelf().files();
+        SstFiles files = termContext.localFiles().files();
         copy.resume();
         while (!files.mayHaveLocally(layers, Keys.HASH_LIMIT / 4)) {
             assertThat(loop.runNext()).isTrue();
@@ -243,10 +247,10 @@ class SstCopyTest implements Tasks, Network {
         byte[] entry = new ByteWriter(16).write(NAME).write(KEY).toArray();
         SstCopy copy = copyOf(new SstView(runOfOneCell(ColumnFamily.ENTRIES, entry), Slice.ALL), 0);
         copy.resume();
-        facilities.pacer().tick(100 << 20, 0);
+        termContext.throttle().tick(100 << 20, 0);
         assertThat(copy.isAboutToHaveWorkingSet()).isFalse();
-        assertThat(facilities.pacer().isCheaperToCopy(20)).isFalse();
-        assertThat(facilities.pacer().isCheaperToCopy(200)).isTrue();
+        assertThat(termContext.throttle().isCheaperToCopy(20)).isFalse();
+        assertThat(termContext.throttle().isCheaperToCopy(200)).isTrue();
 
         copy.awaitAll();
         assertThat(copy.isAboutToHaveWorkingSet()).isTrue();
@@ -268,7 +272,7 @@ class SstCopyTest implements Tasks, Network {
         store.upload("run", sourceDisk, run.size());
 
         SstCopy ofTheNextTerm = copyOf(whole, 0);
-        facilities.shelf().leftovers().add("run");
+        termContext.localFiles().leftovers().add("run");
         finish(ofTheNextTerm);
 
         assertThat(damageOnTheDisk(part)).isEmpty();
@@ -286,7 +290,7 @@ class SstCopyTest implements Tasks, Network {
         store.upload("run", sourceDisk, run.size());
         flip(disk, 3000);
         flip(disk, run.size() - 1);
-        facilities.shelf().files().forget("run");
+        termContext.localFiles().files().forget("run");
 
         finish(copy);
 
@@ -341,7 +345,7 @@ class SstCopyTest implements Tasks, Network {
         Range range = Range.whole(0);
         Admission admission = new Admission(new Term(2), 0, null, 0, 0, 0, TopicId.UNKNOWN);
         Ports ports = new Ports(loop, null, this, this, disk, store, new Random(1));
-        facilities = TermContext.open(
+        termContext = TermContext.open(
                 ports,
                 Settings.DEFAULTS,
                 new Topics("job"),
@@ -358,15 +362,15 @@ class SstCopyTest implements Tasks, Network {
             predecessors.add(new Grant.Predecessor(epoch, Optional.empty()));
         }
         Grant grant = new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false);
-        PreviousOwners sources = new PreviousOwners(facilities, grant, () -> {});
+        PreviousOwners sources = new PreviousOwners(termContext, grant, () -> {});
         lineage = new RangeManifest(
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(layers, List.of()),
                 admission,
-                facilities.shelf());
-        RangeCache cache = new RangeCache(facilities.memory(), (_, _, _, _) -> {});
+                termContext.localFiles());
+        RangeCache cache = new RangeCache(termContext.memory(), (_, _, _, _) -> {});
         WorkingSetCopy copy =
-                new WorkingSetCopy(facilities, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
-        return new SstCopy(facilities, sources, lineage, new WorkingSetRestore(facilities, lineage, cache, copy));
+                new WorkingSetCopy(termContext, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
+        return new SstCopy(termContext, sources, lineage, new WorkingSetRestore(termContext, lineage, cache, copy));
     }
 
     private SstFile soundRun() throws IOException {
@@ -393,9 +397,9 @@ class SstCopyTest implements Tasks, Network {
     }
 
     private void finishAfterTheFirstSeconds(SstCopy copy) {
-        facilities.pacer().tick(copy.bytesLeft(), 0);
+        termContext.throttle().tick(copy.bytesLeft(), 0);
         loop.runFor(Duration.ofSeconds(15).toNanos());
-        facilities.pacer().tick(copy.bytesLeft(), 0);
+        termContext.throttle().tick(copy.bytesLeft(), 0);
         finish(copy);
     }
 

@@ -12,7 +12,7 @@ record LevellingCheck(List<Entry.Sample> samples, List<Entry.Goal> goals, Findin
     private static final Duration SHORTEST_TREND = Duration.ofMinutes(9);
 
     /** A leak from nothing grows by 1.8 from the middle third's level to the last's. */
-    private static final double MOST_GROWTH = 1.3;
+    private static final double MAX_GROWTH = 1.3;
 
     void run() {
         ConvergenceCheck.requireGoals(goals, Entry.Goal.Kind.TIDINESS, findings);
@@ -23,7 +23,7 @@ record LevellingCheck(List<Entry.Sample> samples, List<Entry.Goal> goals, Findin
             List<Long> levels = levels(resource);
             if (!levels.isEmpty()) {
                 findings.require(
-                        levels.get(2) <= MOST_GROWTH * levels.get(1) + resource.noise(),
+                        levels.get(2) <= MAX_GROWTH * levels.get(1) + resource.noise(),
                         resource,
                         " keeps growing: ",
                         levels);

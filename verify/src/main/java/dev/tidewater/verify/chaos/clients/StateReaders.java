@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Reads a value and a map of the shop's first stage, and a value of a later one, for several keys at a time. */
 public final class StateReaders implements AutoCloseable {
     private static final List<String> STATES = List.of("account", "pending", "sold");
-    private static final int MOST_KEYS = 5;
+    private static final int MAX_KEYS = 5;
     private static final int KEYS_IN_A_SWEEP = 100;
 
     private final JobApi api;
@@ -41,7 +41,7 @@ public final class StateReaders implements AutoCloseable {
         String state = STATES.get(random.nextInt(STATES.size()));
         List<String> keys = Stream.generate(
                         () -> state.equals("sold") ? traffic.item(random, millis) : traffic.customer(random, millis))
-                .limit(random.nextInt(1, MOST_KEYS + 1))
+                .limit(random.nextInt(1, MAX_KEYS + 1))
                 .toList();
         boolean stale = random.nextInt(4) == 0;
         String url = api.anyNode(random);

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  */
 public final class GrowthSenders {
     private static final int PRODUCERS = 12;
-    private static final int MOST_KEYS = 40;
+    private static final int MAX_KEYS = 40;
 
     private final World world;
     private final Dice dice;
@@ -45,7 +45,7 @@ public final class GrowthSenders {
         this.scenario = scenario;
         this.kafka = kafka;
         this.checker = checker;
-        this.keys = Math.min(scenario.keys(), MOST_KEYS);
+        this.keys = Math.min(scenario.keys(), MAX_KEYS);
         Arrays.fill(counts, scenario.partitions());
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class Operator {
     private static final Logger LOG = LoggerFactory.getLogger(Operator.class);
     private static final long POLL_NANOS = 200 * MILLIS;
-    private static final int MOST_WORKERS = 8;
+    private static final int MAX_WORKERS = 8;
 
     private final World world;
     private final Dice dice;
@@ -110,7 +110,7 @@ public final class Operator {
         switch (order) {
             case RESCALE -> rescale(dice.between(1, 6));
             case RESCALE_AHEAD_OF_WORKERS -> {
-                int workers = dice.between(2, MOST_WORKERS);
+                int workers = dice.between(2, MAX_WORKERS);
                 send(new Command.Rescale(workers));
                 later(1000 * MILLIS, () -> cluster.ensureWorkers(workers));
             }

@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  */
 final class StaleRouteReader {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
-    private static final long MOST_GAP_NANOS = 600 * Timeline.MILLIS;
+    private static final long MAX_GAP_NANOS = 600 * Timeline.MILLIS;
     private static final int KEYS = 6;
 
     private final Dice dice;
@@ -58,7 +58,7 @@ final class StaleRouteReader {
         History key = senders.someKey();
         byte[] bytes = Codecs.STRING.encode(key.key());
         Address controller = dice.pick(cluster.controllers()).address(0);
-        Duration timeout = Duration.ofNanos(MOST_GAP_NANOS);
+        Duration timeout = Duration.ofNanos(MAX_GAP_NANOS);
         exchange.call(controller, "", new Request.Locate("", bytes), Response.Owners.class, timeout, result -> {
             if (result instanceof Result.Ok<Response.Owners>(Response.Owners found)) {
                 found.owners().stream()
@@ -75,7 +75,7 @@ final class StaleRouteReader {
 
     private void later(Runnable action) {
         if (!stopped) {
-            loop.schedule(dice.uniform(0, MOST_GAP_NANOS), action);
+            loop.schedule(dice.uniform(0, MAX_GAP_NANOS), action);
         }
     }
 

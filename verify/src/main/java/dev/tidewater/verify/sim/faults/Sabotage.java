@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /** Carries out faults, and ends each after a while: some well within the failure timeout, some long after it. */
 final class Sabotage {
     private static final Logger LOG = LoggerFactory.getLogger(Sabotage.class);
-    private static final long MOST_SKEW_MILLIS = 100 * 3_600_000;
+    private static final long MAX_SKEW_MILLIS = 100 * 3_600_000;
 
     private final World world;
     private final Dice dice;
@@ -151,7 +151,7 @@ final class Sabotage {
                 raise(Mishap.SERVICE_SLOW);
             }
             case CLOCK_JUMP ->
-                victim.loop().setWallSkewMillis(dice.spread(10, MOST_SKEW_MILLIS) * (dice.chance(0.5) ? 1 : -1));
+                victim.loop().setWallSkewMillis(dice.spread(10, MAX_SKEW_MILLIS) * (dice.chance(0.5) ? 1 : -1));
             case BREAK_JOB -> endLater("broken job", cluster.breakJob());
         }
     }

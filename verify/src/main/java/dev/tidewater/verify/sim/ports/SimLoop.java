@@ -33,7 +33,7 @@ public final class SimLoop implements Loop {
     private static final long TURN_NANOS = 20 * Timeline.MICROS;
 
     private static final long STARVED_NANOS = 200 * Timeline.MILLIS;
-    private static final long MOST_LEAD_NANOS = 5 * Timeline.MILLIS;
+    private static final long MAX_LEAD_NANOS = 5 * Timeline.MILLIS;
 
     private final World world;
     private final String host;
@@ -74,7 +74,7 @@ public final class SimLoop implements Loop {
     @Override
     public long nanos() {
         long now = Math.max(steadyNanos(), spentUntilNanos);
-        clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MOST_LEAD_NANOS);
+        clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MAX_LEAD_NANOS);
         return nanosOrigin + clockNanos;
     }
 

@@ -41,7 +41,7 @@ public final class SimPartition {
     /** As a job's topics are created. */
     public static final int DEFAULT_MAX_MESSAGE_BYTES = Topics.MAX_JOB_BATCH_BYTES;
 
-    private static final long MOST_STAMP_LEAD_MILLIS = 3_600_000;
+    private static final long MAX_STAMP_LEAD_MILLIS = 3_600_000;
     private static final long READ_WAIT_NANOS = 300 * Timeline.MILLIS;
 
     /** Hears of each record once, when it can no longer be lost. */
@@ -174,7 +174,7 @@ public final class SimPartition {
             return;
         }
         long stamp = ownClockLagMillis.isPresent() ? nowMillis() : millis;
-        if (stamp > nowMillis() + MOST_STAMP_LEAD_MILLIS) {
+        if (stamp > nowMillis() + MAX_STAMP_LEAD_MILLIS) {
             then.accept(Result.failed(Result.Fault.STAMP_REFUSED, name + " takes no record from so far in the future"));
             return;
         }

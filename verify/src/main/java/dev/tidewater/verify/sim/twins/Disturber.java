@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** Puts a twin through one disturbance after another while its script is sent. The next often comes before the job has caught up. */
 public final class Disturber {
     private static final Logger LOG = LoggerFactory.getLogger(Disturber.class);
-    private static final int MOST_PARTITIONS = 6;
+    private static final int MAX_PARTITIONS = 6;
     private static final List<Disturbance> OF_A_RUNNING_JOB =
             List.copyOf(EnumSet.range(Disturbance.BACKLOG, Disturbance.RESTORE));
     private static final List<Disturbance> OF_TOPICS =
@@ -114,7 +114,7 @@ public final class Disturber {
                 : Script.TOPICS.contains(topic) && !twin.recipe().hasLateUses();
         int present = cluster.kafka().partitions(topic).size();
         int count = present == twin.scenario.partitions() && dice.chance(0.5) ? present + 1 : 2 * present;
-        if (mayGrow && count <= MOST_PARTITIONS && twin.world.timeline().wallMillis() < twin.script.endMillis()) {
+        if (mayGrow && count <= MAX_PARTITIONS && twin.world.timeline().wallMillis() < twin.script.endMillis()) {
             LOG.info("{} grows to {} partitions", topic, count);
             cluster.kafka().grow(topic, count);
         }

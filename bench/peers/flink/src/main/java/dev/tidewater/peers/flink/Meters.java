@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NullAway.Init") // Flink calls open() first.
 final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<byte[], byte[]>> implements Stored {
     /** Of each kind. Together that is about 250 MB, like Streams' record cache. */
-    private static final int MOST_CACHED = 500_000;
+    private static final int MAX_CACHED = 500_000;
 
     private record PageId(String meter, long number) {}
 
@@ -96,7 +96,7 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
     }
 
     private static <K> void remember(Map<K, byte[]> cache, K key, byte[] value) {
-        if (cache.size() >= MOST_CACHED) {
+        if (cache.size() >= MAX_CACHED) {
             cache.clear();
         }
         cache.put(key, value);

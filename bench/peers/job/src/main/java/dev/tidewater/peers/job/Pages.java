@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The pages that one event has touched. Each is read from the store once at most, and written once at most. */
 final class Pages {
     /** A day's profile spans 13 pages. Only a bill spans many more, and it wants them all. */
-    private static final int MOST_POINT_READS = 16;
+    private static final int MAX_POINT_READS = 16;
 
     private final Stored stored;
     private final NavigableMap<Long, Page> touched = new TreeMap<>();
@@ -24,7 +24,7 @@ final class Pages {
 
     /** In order, with both ends included. */
     Map<Long, Page> span(long first, long last) {
-        if (last - first < MOST_POINT_READS) {
+        if (last - first < MAX_POINT_READS) {
             for (long number = first; number <= last; number++) {
                 get(number);
             }
