@@ -1,6 +1,9 @@
 # shellcheck shell=bash disable=SC2154 # the launcher sets $home and $run
 # The launcher's commands for people who work on Tidewater itself. The launcher sources this file.
 
+# shellcheck source=scripts/recompile.sh
+. "$home/scripts/recompile.sh"
+
 build_strictly() {
   echo "Building Tidewater, and checking its format and warnings ..." >&2
   # Maven sees no reason to compile again what it compiled without the checks, so that would never be checked.
@@ -28,7 +31,8 @@ run_tests() {
   if [ -z "${TIDEWATER_NO_BUILD:-}" ]; then
     case " $* " in
       *" all "*) lint ;;
-      *) locked package ;;
+      "  " | *" unit "* | " --lanes "*) locked package ;;
+      *) locked recompile ;;
     esac
   fi
   [ $# = 0 ] || locked fetch_old_kafka
@@ -42,6 +46,7 @@ develop() {
   (umask go-w && mkdir -p "$run")
   case $1 in
     lint) lint ;;
+    compile) locked recompile ;;
     test) run_tests "${@:2}" ;;
     format)
       "$home/scripts/index-journal" >"$home/journal/INDEX.md"
