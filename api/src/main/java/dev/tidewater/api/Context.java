@@ -30,6 +30,17 @@ public interface Context extends KeyState {
 
     Timers timers();
 
+    /**
+     * Whether this call's event is late: the watermark of its own partition, or of its key, had reached its time. It is false for a timer.
+     *
+     * <p>This is {@code timers().isLate(timestampMillis())} until the input gains partitions. From then on timers go by the lowest watermark
+     * of several partitions, so an event can be late while its key's earlier timers have yet to fire. Ask this to count or drop late events, and
+     * ask {@link Timers#isLate} to know what has fired. Behind a {@code keyBy} both go by the stage's watermark.
+     */
+    default boolean isLateEvent() {
+        return timers().isLate(timestampMillis());
+    }
+
     /** The rows of a table that the stage names in {@link Stage.Builder#readingBroadcast}, as they were when the call's event was sent. */
     default <K, V> BroadcastTable.Rows<K, V> rows(BroadcastTable<K, V> table) {
         throw new UnsupportedOperationException(getClass().getName() + " has no broadcast tables");

@@ -12,7 +12,7 @@ public interface Timers {
 
     /**
      * Whether the watermark has reached a time. In a stage with dead letters, prefer this to {@link #watermarkMillis}, which can cost
-     * a second call of the function for each event.
+     * a second call of the function for each event. To ask about the event in hand, use {@link Context#isLateEvent}.
      */
     default boolean isLate(long millis) {
         return millis <= watermarkMillis();

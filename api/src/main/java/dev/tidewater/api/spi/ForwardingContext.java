@@ -59,6 +59,11 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier, 
     }
 
     @Override
+    public boolean isLateEvent() {
+        return plain.isLateEvent();
+    }
+
+    @Override
     public Optional<InputRecord> inputRecord() {
         return plain.inputRecord();
     }

@@ -36,6 +36,12 @@ public enum Feature {
     /** A range reads several partitions after its input has grown. An older build would forget how far it has come in them. */
     GROWING_INPUTS(1),
 
+    /**
+     * A growth says where its topic's partitions ended just before it, and checkpoints say what watermark a range had there. An older build
+     * would skip both, and judge the first records of a moved key by how far its range had come.
+     */
+    GROWTH_CUTS(3),
+
     /** A change of the graph stops a join's stream before its table, asks what ranges hold, and records where replaced stages stop. */
     CLOSING_CUTS(2),
 

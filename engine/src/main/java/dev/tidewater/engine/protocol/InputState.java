@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.port.TopicId;
@@ -29,6 +30,7 @@ import java.util.function.Consumer;
  * @param countsKnownUpTo an operator has said that the job has missed no number of partitions below this one
  * @param countUsedByAll an operator has said that no producer goes by fewer partitions than this any more
  * @param recordedPast see {@link #past}
+ * @param pendingCuts those of the growths that a leader has seen and the job has yet to follow, oldest first
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -44,7 +46,8 @@ public record InputState(
         @Field(380) List<Growth> growths,
         @Field(value = 700, optional = true) int countsKnownUpTo,
         @Field(value = 820, optional = true) int countUsedByAll,
-        @Field(110) Optional<InputPast> recordedPast) {
+        @Field(110) Optional<InputPast> recordedPast,
+        @Field(940) List<GrowthCut> pendingCuts) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
         this(
                 topicId,
@@ -60,7 +63,8 @@ public record InputState(
                 List.of(),
                 0,
                 0,
-                Optional.empty());
+                Optional.empty(),
+ List.of());
     }
 
     /** An offset in one partition. */
@@ -138,6 +142,10 @@ public record InputState(
 
     public InputState withGrowths(List<Growth> steps) {
         return edited(copy -> copy.growths = List.copyOf(steps));
+    }
+
+    public InputState withPendingCuts(List<GrowthCut> cuts) {
+        return edited(copy -> copy.pendingCuts = List.copyOf(cuts));
     }
 
     public InputState withCountsKnownUpTo(int count) {
@@ -228,6 +236,7 @@ public record InputState(
         int countsKnownUpTo = countsKnownUpTo();
         int countUsedByAll = countUsedByAll();
         Optional<InputPast> recordedPast = recordedPast();
+        List<GrowthCut> pendingCuts = pendingCuts();
 
         InputState toState() {
             return new InputState(
@@ -244,7 +253,7 @@ public record InputState(
                     growths,
                     countsKnownUpTo,
                     countUsedByAll,
-                    recordedPast);
+                    recordedPast, pendingCuts);
         }
     }
 }

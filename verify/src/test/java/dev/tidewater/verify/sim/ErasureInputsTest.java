@@ -10,7 +10,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
 import java.util.List;
@@ -57,8 +56,8 @@ class ErasureInputsTest {
             List<Long> calm = resultsOfAnOldFirstRecord(false);
             List<Long> behind = new ByDefault().resultsOfAnOldFirstRecord(true);
 
-            KnownBug.expectFailure(
-                    "ER1", "[100L, 500L]", () -> assertThat(behind).isEqualTo(calm));
+            assertThat(calm).containsExactly(500L);
+            assertThat(behind).isEqualTo(calm);
         }
 
         private List<Long> resultsOfAnOldFirstRecord(boolean isDown) {

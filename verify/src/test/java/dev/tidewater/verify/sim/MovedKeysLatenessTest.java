@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,14 +19,14 @@ class MovedKeysLatenessTest extends StagedRows {
                 .process((key, millis, context) -> context.emit(COUNTS, key, Long.parseLong(millis))));
     }
 
+    /** A job that kept up has fired the key's timers up to 499, so the event cannot count in any run. */
     @Test
-    void anEventThatIsOnTimeInItsOldPartitionCounts() {
+    void anEventThatIsBehindThePartitionWhichItsKeyLeftDoesNotCount() {
         List<Long> down = countedAfterAMove(1, 0, true);
         List<Long> up = new MovedKeysLatenessTest().countedAfterAMove(1, 0, false);
 
-        assertThat(down).containsExactly(100L, 200L, 500L);
-        KnownBug.expectFailure(
-                "LX3", "but was: [100L, 500L]", () -> assertThat(up).isEqualTo(down));
+        assertThat(down).containsExactly(100L, 500L);
+        assertThat(up).isEqualTo(down);
     }
 
     @Test
@@ -36,8 +35,7 @@ class MovedKeysLatenessTest extends StagedRows {
         List<Long> up = new MovedKeysLatenessTest().countedAfterAMove(0, 1, false);
 
         assertThat(down).containsExactly(100L, 500L);
-        KnownBug.expectFailure(
-                "LX3", "but was: [100L, 200L, 500L]", () -> assertThat(up).isEqualTo(down));
+        assertThat(up).isEqualTo(down);
     }
 
     private List<Long> countedAfterAMove(int from, int to, boolean isDown) {

@@ -94,6 +94,7 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
         }
         InputState grown = input.state()
                 .withGrowths(replaced.state().growths())
+                .withPendingCuts(replaced.state().pendingCuts())
                 .withCountsKnownUpTo(replaced.state().countsKnownUpTo())
                 .withCountUsedByAll(replaced.state().countUsedByAll());
         return new NewInput(laidOutAs(replaced, input, grown), offsets, closings);

@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
  * steps, each of which is a record of the control log:
  *
  * <pre>
+ * cut        see {@link GrowthCuts}. A worker may see the growth first, and the next record then has the cut
  * proposed   with a plan that gives every range of the stage a new epoch. Those cannot begin yet
  * started    every earlier epoch is closed, and the log says where they stopped
  * complete   see {@link GrowthCompletion}
@@ -58,6 +59,7 @@ public final class GrowthFollower {
     private final HeartbeatTracker heartbeats;
     private final Planning planning;
     private final GrowthCompletion completion;
+    private final GrowthCuts cuts;
     private final boolean isAutomatic;
     private boolean isTickScheduled;
 
@@ -67,6 +69,7 @@ public final class GrowthFollower {
         this.heartbeats = heartbeats;
         this.planning = planning;
         this.completion = new GrowthCompletion(context, heartbeats);
+        this.cuts = new GrowthCuts(context);
         this.isAutomatic = isAutomatic;
     }
 
@@ -89,6 +92,7 @@ public final class GrowthFollower {
     void tick() {
         Map<Integer, List<GrowthSighting>> sightings = sightingsByStage();
         for (int stage = 0; stage < state.layout().inputs().size(); stage++) {
+            cuts.tick(stage);
             if (inputOf(stage).state().isGrowing()) {
                 logStartsIfClosed(stage);
             } else if (sightings.containsKey(stage)) {
@@ -274,7 +278,12 @@ public final class GrowthFollower {
     private void propose(int stage, List<Integer> counts) {
         JobTopology.Input input = inputOf(stage);
         List<Growth> growths = new ArrayList<>(input.state().growths());
-        counts.forEach(count -> growths.add(Growth.proposed(count, new Epoch(state.nextEpoch()))));
+        int highest = input.topicPartitions();
+        for (int count : counts) {
+            growths.add(Growth.proposed(count, new Epoch(state.nextEpoch()))
+                    .withCut(count > highest ? cuts.before(stage, highest) : Optional.empty()));
+            highest = Math.max(highest, count);
+        }
         LOG.info(
                 "Stage {} follows topic {} from {} partitions through {}",
                 input.stage(),
@@ -313,7 +322,7 @@ public final class GrowthFollower {
                                     ids,
                                     history,
                                     firstBeyond(growths, growths.get(i).partitions()))
-                            : GrowthStarts.after(closings, ids);
+                            : GrowthStarts.after(closings, ids, growths.get(i).cut().isPresent());
                     started.set(i, growths.get(i).startingAt(starts));
                 }
             }

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.controller.remedies;
 
+import dev.tidewater.engine.storage.checkpoint.SourceFloor;
+import java.util.Optional;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.PartitionHistory;
@@ -24,9 +26,15 @@ import java.util.function.BiPredicate;
 final class GrowthStarts {
     private GrowthStarts() {}
 
-    /** @param closings of the last epochs from before the growth, which hold each key of the stage once */
-    static List<Growth.Start> after(List<Checkpoint> closings, PartitionIds ids) {
-        return furthest(closings, ids, (_, _) -> true, new TreeMap<>());
+    /**
+     * @param closings of the last epochs from before the growth, which hold each key of the stage once
+     * @param hasCut whether the starts are to have their partitions' watermarks
+     */
+    static List<Growth.Start> after(List<Checkpoint> closings, PartitionIds ids, boolean hasCut) {
+        List<Growth.Start> starts = new ArrayList<>();
+        segmentsOf(closings, ids, (_, _) -> true, new TreeMap<>())
+                .forEach((partition, segments) -> addFurthest(partition, segments, hasCut, starts));
+        return starts;
     }
 
     /**
@@ -47,10 +55,13 @@ final class GrowthStarts {
                                                 Keys.HASH_LIMIT)),
                                 start.offset(),
                                 0)));
-        return furthest(closings, ids, history::takesStrays, floors);
+        List<Growth.Start> starts = new ArrayList<>();
+        segmentsOf(closings, ids, history::takesStrays, floors)
+                .forEach((partition, segments) -> addFurthest(partition, segments, false, starts));
+        return starts;
     }
 
-    private static List<Growth.Start> furthest(
+    private static Map<Integer, List<SlicePosition>> segmentsOf(
             List<Checkpoint> closings,
             PartitionIds ids,
             BiPredicate<Integer, Source> counts,
@@ -61,29 +72,45 @@ final class GrowthStarts {
                     .filter(source -> counts.test(home, source))
                     .forEach(source -> byPartition
                             .computeIfAbsent(source.partition(), _ -> new ArrayList<>())
-                            .addAll(closing.in(source).segments()));
+                            .addAll(withOwnWatermarks(closing.in(source), source)));
         }
-        List<Growth.Start> starts = new ArrayList<>();
-        byPartition.forEach((partition, segments) -> addFurthest(partition, segments, starts));
-        return starts;
+        return byPartition;
     }
 
-    private static void addFurthest(int partition, List<SlicePosition> segments, List<Growth.Start> starts) {
-        long before = -1;
+    /** What an added source has from its range says nothing of its partition, and must make no event of another range late. */
+    private static List<SlicePosition> withOwnWatermarks(Checkpoint part, Source source) {
+        long inherited = source.generation() == 0
+                ? Long.MIN_VALUE
+                : part.source().floor().map(SourceFloor::millis).orElse(Long.MAX_VALUE);
+        return part.segments().stream()
+                .map(segment -> segment.watermark() > inherited
+                        ? segment
+                        : new SlicePosition(segment.slice(), segment.offset(), Long.MIN_VALUE))
+                .toList();
+    }
+
+    private static void addFurthest(
+            int partition, List<SlicePosition> segments, boolean withWatermarks, List<Growth.Start> starts) {
+        long offsetBefore = -1;
+        Optional<Long> watermarkBefore = Optional.empty();
         for (int hash : segments.stream()
                 .mapToInt(segment -> segment.slice().from())
                 .distinct()
                 .sorted()
                 .toArray()) {
-            long furthest = segments.stream()
+            List<SlicePosition> readers = segments.stream()
                     .filter(segment -> segment.slice().contains(hash))
-                    .mapToLong(SlicePosition::offset)
-                    .max()
-                    .orElseThrow();
-            if (furthest != before) {
-                starts.add(new Growth.Start(partition, hash, furthest));
+                    .toList();
+            long offset = readers.stream().mapToLong(SlicePosition::offset).max().orElseThrow();
+            Optional<Long> watermark = readers.stream()
+                    .map(SlicePosition::watermark)
+                    .filter(millis -> withWatermarks && millis != Long.MIN_VALUE)
+                    .max(Long::compare);
+            if (offset != offsetBefore || !watermark.equals(watermarkBefore)) {
+                starts.add(new Growth.Start(partition, hash, offset, watermark));
             }
-            before = furthest;
+            offsetBefore = offset;
+            watermarkBefore = watermark;
         }
     }
 }

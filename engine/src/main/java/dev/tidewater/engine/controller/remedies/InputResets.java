@@ -1,5 +1,7 @@
 package dev.tidewater.engine.controller.remedies;
 
+import java.util.function.LongUnaryOperator;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -29,6 +31,10 @@ import java.util.stream.Stream;
  * partitions a new epoch, and takes effect as that epoch starts, so moves, joins and failovers need know nothing of it.
  */
 final class InputResets {
+    private interface OffsetChange<T> {
+        T apply(T holder, int partition, LongUnaryOperator change);
+    }
+
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
@@ -120,10 +126,11 @@ final class InputResets {
                         .map(verdict -> rewound(verdict, resets))
                         .toList(),
                 before.loadsVersions(),
-                before.growths().stream().map(growth -> rewound(growth, resets)).toList(),
+                before.growths().stream().map(growth -> rewound(growth, resets, Growth::withOffsetsIn)).toList(),
                 before.countsKnownUpTo(),
                 before.countUsedByAll(),
-                rewound(before.past(), resets).ifAny());
+                rewound(before.past(), resets).ifAny(),
+ before.pendingCuts().stream().map(cut -> rewound(cut, resets, GrowthCut::withEndOf)).toList());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()
@@ -148,11 +155,11 @@ final class InputResets {
     }
 
     /** Records that take the place of lost ones were sent after every growth. */
-    private static Growth rewound(Growth growth, List<InputState.Reset> resets) {
-        Growth after = growth;
+    private static <T> T rewound(T before, List<InputState.Reset> resets, OffsetChange<T> change) {
+        T after = before;
         for (InputState.Reset reset : resets) {
             if (reset.until() == Long.MAX_VALUE) {
-                after = after.withStartsIn(reset.partition(), offset -> Math.min(offset, reset.to()));
+                after = change.apply(after, reset.partition(), offset -> Math.min(offset, reset.to()));
             }
         }
         return after;

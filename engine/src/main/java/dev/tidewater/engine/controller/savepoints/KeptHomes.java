@@ -1,5 +1,8 @@
 package dev.tidewater.engine.controller.savepoints;
 
+import java.util.stream.Stream;
+import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.port.Log;
@@ -46,6 +49,16 @@ public record KeptHomes(
                 .flatMap(part -> layout.historyOf(part.epoch(), part.range()).growths().stream())
                 .map(Growth::beforeEveryEpoch)
                 .toList();
+    }
+
+    /** Those of the growths that a stage's parts do not read by. */
+    static List<GrowthCut> cutsAfter(List<Checkpoint> parts, JobTopology layout, int stage) {
+        InputState input = layout.inputs().get(stage).state();
+        Stream<GrowthCut> followedSince = input.growths().stream()
+                .skip(growthsIn(parts, layout, stage).size())
+                .flatMap(growth -> growth.cut().stream())
+                .filter(cut -> !cut.equals(GrowthCut.UNSEEN));
+        return Stream.concat(followedSince, input.pendingCuts().stream()).distinct().toList();
     }
 
     /** The job must have the savepoint's stages. */
@@ -100,7 +113,7 @@ public record KeptHomes(
         Savepoint.Input saved = savepoint.inputs().get(stage);
         JobTopology.Input input = layout.inputs().get(stage);
         JobTopology kept = layout.withHomes(stage, saved.partitions())
-                .with(stage, input.state().withGrowths(saved.growths()));
+                .with(stage, input.state().withGrowths(saved.growths()).withPendingCuts(saved.pendingCuts()));
         List<Log.Extent> ofHomes = IntStream.range(0, kept.inputPartitions())
                 .mapToObj(id -> extents.get(
                         layout.partitionOf(kept.stageOf(id), kept.ids().indexOf(id))))

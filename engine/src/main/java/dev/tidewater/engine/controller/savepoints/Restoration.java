@@ -63,7 +63,8 @@ public final class Restoration {
                             Optional.of(layout.inputs().get(i).state().topicId()),
                             layout.inputs().get(i).state().verdicts(),
                             KeptHomes.growthsIn(parts, layout, i),
-                            LoadedTables.pastToSave(job, layout, i).ifAny());
+                            LoadedTables.pastToSave(job, layout, i).ifAny(),
+ KeptHomes.cutsAfter(parts, layout, i));
                 })
                 .toList();
     }

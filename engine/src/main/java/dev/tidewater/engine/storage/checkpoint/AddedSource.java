@@ -6,7 +6,6 @@ import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.wire.Embedded;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -20,11 +19,13 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
             @Field(2) long offset,
             @Field(3) long watermark,
             @Field(4) List<LeaderEpochEnd> readEnds,
-            @Field(5) Optional<FutureRecord> futureRecord) {
+            @Field(5) Optional<FutureRecord> futureRecord,
+            @Field(940) Optional<SourceFloor> floor) {
         /** Whether a checkpoint lacks something that it says. */
         public boolean isNewsTo(SourcePosition position) {
             return offset != position.offset()
                     || watermark != position.watermark()
+                    || !floor.equals(position.floor())
                     || (position.readEnds().isEmpty() && !readEnds.isEmpty())
                     || !position.futureRecords()
                             .containsAll(futureRecord.stream().toList());
@@ -33,32 +34,31 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
 
     /**
      * Where the keys of a closed epoch begin in a source that it did not have. Its watermarks came from reads that were answered before the
-     * topic grew, so the highest holds for the new source too, and no key's watermark falls.
+     * topic grew, so the highest holds for the new source too, and no key's watermark falls. An old partition may have a higher one.
      */
     static AddedSource startAfter(Checkpoint closing, Source source, Growth growth) {
         Slice slice = closing.range().slice();
-        long watermark = closing.highestWatermark();
+        long ofRange = closing.highestWatermark();
         NavigableMap<Integer, Long> starts = growth.startsIn(source.partition());
         NavigableMap<Integer, Long> own =
                 starts.subMap(Objects.requireNonNull(starts.floorKey(slice.from())), true, slice.until(), false);
-        long lowest = Collections.min(own.values());
-        List<SlicePosition> leads = new ArrayList<>();
+        List<SlicePosition> segments = new ArrayList<>();
         own.forEach((from, offset) -> {
-            if (offset > lowest) {
-                Slice part = new Slice(from, Objects.requireNonNullElse(own.higherKey(from), slice.until()));
-                leads.add(new SlicePosition(part.intersect(slice), offset, watermark));
-            }
+            Slice part = new Slice(from, Objects.requireNonNullElse(own.higherKey(from), slice.until()));
+            long watermark = Math.max(ofRange, growth.watermarkAt(source.partition(), from));
+            segments.add(new SlicePosition(part.intersect(slice), offset, watermark));
         });
         // The records that it will take were sent after the topic grew, and so after any time that the range knows of.
         return new AddedSource(
                 source,
-                SourcePosition.at(lowest, watermark, leads)
+                SourcePosition.at(segments)
+                        .withFloor(growth.cut().map(_ -> new SourceFloor(ofRange, Optional.empty())))
                         .withUnreadSince(closing.source().unreadSinceMillis()));
     }
 
     AddedSource after(Advance advance) {
         SourcePosition next =
-                position.advancedTo(advance.offset, advance.watermark).withReadEnds(advance.readEnds);
+                position.advancedTo(advance.offset, advance.watermark).withReadEnds(advance.readEnds).withFloor(advance.floor);
         return new AddedSource(
                 source, advance.futureRecord.isEmpty() ? next : next.stoppingBefore(advance.futureRecord.stream()));
     }

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param loadEnd for a table that is loading, where its partition ended when the load began; or 0
  * @param pendingTombstones those at or beyond the offset that delete rows which the load has taken
  * @param confirmation for the home partition of a range that reads an input for a join. It holds for all of the range's sources
+ * @param floor for a source that a growth with a cut has added
  */
 public record SourcePosition(
         @Field(3) long offset,
@@ -36,11 +37,25 @@ public record SourcePosition(
         @Field(value = 161, optional = true) long unreadSinceMillis,
         @Field(value = 210, optional = true) long loadEnd,
         @Field(117) Optional<PendingTombstones> pendingTombstones,
-        @Field(442) Optional<EndConfirmation> confirmation) {
+        @Field(442) Optional<EndConfirmation> confirmation,
+        @Field(940) Optional<SourceFloor> floor) {
     /** At offsets that nobody has read up to. */
     public static SourcePosition at(long offset, long watermark, List<SlicePosition> leads) {
         return new SourcePosition(
-                offset, watermark, leads, List.of(), List.of(), 0, 0, Optional.empty(), Optional.empty());
+                offset, watermark, leads, List.of(), List.of(), 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
+    /** The same, given where each part of a slice goes on. */
+    static SourcePosition at(List<SlicePosition> segments) {
+        long lowest = segments.stream().mapToLong(SlicePosition::offset).min().orElseThrow();
+        long highestThere = segments.stream()
+                .filter(segment -> segment.offset() == lowest)
+                .mapToLong(SlicePosition::watermark)
+                .max()
+                .orElseThrow();
+        List<SlicePosition> ahead =
+                segments.stream().filter(segment -> segment.offset() > lowest).toList();
+        return at(lowest, highestThere, ahead);
     }
 
     /** Where the keys of a slice go on, given the closing checkpoints of the epochs that together held them. */
@@ -66,6 +81,7 @@ public record SourcePosition(
         }
         return at(offset, watermark, leads)
                 .withConfirmation(EndConfirmation.inherit(parts))
+                .withFloor(parts.stream().flatMap(part -> part.floor.stream()).reduce(SourceFloor::and))
                 .withPendingTombstones(parts.stream()
                         .flatMap(part -> part.pendingTombstones.stream())
                         .reduce(PendingTombstones::and))
@@ -90,7 +106,7 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd > newOffset ? loadEnd : 0,
                 PendingTombstones.leftAt(newOffset, pendingTombstones),
-                confirmation);
+                confirmation, floor);
     }
 
     SourcePosition withReadEnds(List<LeaderEpochEnd> ends) {
@@ -103,18 +119,18 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 pendingTombstones,
-                confirmation);
+                confirmation, floor);
     }
 
     SourcePosition stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
         return new SourcePosition(
-                offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd, pendingTombstones, confirmation);
+                offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd, pendingTombstones, confirmation, floor);
     }
 
     SourcePosition withUnreadSince(long millis) {
         return new SourcePosition(
-                offset, watermark, leads, readEnds, futureRecords, millis, loadEnd, pendingTombstones, confirmation);
+                offset, watermark, leads, readEnds, futureRecords, millis, loadEnd, pendingTombstones, confirmation, floor);
     }
 
     SourcePosition loadingUntil(long end) {
@@ -127,7 +143,7 @@ public record SourcePosition(
                 unreadSinceMillis,
                 end > offset ? end : 0,
                 pendingTombstones,
-                confirmation);
+                confirmation, floor);
     }
 
     SourcePosition withPendingTombstones(Optional<PendingTombstones> pending) {
@@ -140,7 +156,7 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 PendingTombstones.leftAt(offset, pending),
-                confirmation);
+                confirmation, floor);
     }
 
     SourcePosition withConfirmation(Optional<EndConfirmation> other) {
@@ -153,7 +169,12 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 pendingTombstones,
-                other);
+                other, floor);
+    }
+
+    SourcePosition withFloor(Optional<SourceFloor> other) {
+        return new SourcePosition(
+                offset, watermark, leads, readEnds, futureRecords, unreadSinceMillis, loadEnd, pendingTombstones, confirmation, other);
     }
 
     /** A time before which no record from the offset on was appended, even in a load; or 0. */
@@ -181,7 +202,7 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 pendingTombstones,
-                confirmation);
+                confirmation, floor.map(it -> it.changedBy(change)));
     }
 
     /** A slice in order, cut at the bounds of these. */
@@ -198,15 +219,8 @@ public record SourcePosition(
                 .map(segment ->
                         new SlicePosition(segment.slice(), change.applyAsLong(segment.offset()), segment.watermark()))
                 .toList();
-        long lowest = moved.stream().mapToLong(SlicePosition::offset).min().orElseThrow();
-        long highestThere = moved.stream()
-                .filter(segment -> segment.offset() == lowest)
-                .mapToLong(SlicePosition::watermark)
-                .max()
-                .orElseThrow();
-        List<SlicePosition> ahead =
-                moved.stream().filter(segment -> segment.offset() > lowest).toList();
-        return at(lowest, highestThere, ahead)
+        return at(moved)
+                .withFloor(floor)
                 .loadingUntil(loadEnd)
                 .withPendingTombstones(pendingTombstones)
                 .stoppingBefore(futureRecords.stream())

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.savepoint;
 
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
@@ -132,6 +133,7 @@ public record Savepoint(
      * @param topicId that of the topic which the parts' offsets belong to; version 0.1 did not keep it
      * @param growths those that its parts read by. Its partitions are then only the homes of its keys
      * @param recordedPast see {@link #past}
+     * @param pendingCuts those of the later growths that the job had seen
      */
     public record Input(
             @Field(1) String stage,
@@ -141,9 +143,10 @@ public record Savepoint(
             @Field(5) Optional<TopicId> topicId,
             @Field(250) List<SchemaVerdict> verdicts,
             @Field(380) List<Growth> growths,
-            @Field(110) Optional<InputPast> recordedPast) {
+            @Field(110) Optional<InputPast> recordedPast,
+ @Field(940) List<GrowthCut> pendingCuts) {
         public Input(String stage, String topic, boolean isInternal, int partitions, Optional<TopicId> topicId) {
-            this(stage, topic, isInternal, partitions, topicId, List.of(), List.of(), Optional.empty());
+            this(stage, topic, isInternal, partitions, topicId, List.of(), List.of(), Optional.empty(), List.of());
         }
 
         /** Of an unknown topic of that name. */
@@ -156,11 +159,15 @@ public record Savepoint(
         }
 
         public Input withVerdicts(List<SchemaVerdict> others) {
-            return new Input(stage, topic, isInternal, partitions, topicId, others, growths, recordedPast);
+            return new Input(stage, topic, isInternal, partitions, topicId, others, growths, recordedPast, pendingCuts);
         }
 
         public Input withPast(InputPast past) {
-            return new Input(stage, topic, isInternal, partitions, topicId, verdicts, growths, past.ifAny());
+            return new Input(stage, topic, isInternal, partitions, topicId, verdicts, growths, past.ifAny(), pendingCuts);
+        }
+
+        public Input withPendingCuts(List<GrowthCut> cuts) {
+            return new Input(stage, topic, isInternal, partitions, topicId, verdicts, growths, recordedPast, cuts);
         }
     }
 

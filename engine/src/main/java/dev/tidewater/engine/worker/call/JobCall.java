@@ -136,6 +136,10 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
     private Optional<SourceMark> sourceMark = Optional.empty();
 
+    /** If so, the call's time is later than its event's. */
+    private boolean isInLateFunction;
+
+
     private @Nullable CachedKey key;
     private @Nullable Records records;
     private int index;
@@ -491,6 +495,15 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     @Override
+    public boolean isLateEvent() {
+        useContext();
+        if (timer != null) {
+            return JoinTimer.of(timer).isPresent() && timers.isLate(timestampMillis);
+        }
+        return isInLateFunction || timers.isLate(timestampMillis) || timers.hasReached(watermarkOfSource(), timestampMillis);
+    }
+
+    @Override
     public Optional<SourceMark> sourceMark() {
         return sourceMark;
     }
@@ -588,7 +601,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
         }
+        if (timers.isUnwinding() && timer == null) {
+            var _ = watermarkOfSource().millis();
+        }
         timers.begin(watermark, leastNowMillis);
+        isInLateFunction = false;
         emissions.clear();
         metrics.clear();
         replies.rewind();
@@ -647,7 +664,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
-        if (isTooLate(batch)) {
+        if (isTooLate()) {
+            isInLateFunction = true;
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
                     // The last function may have changed them.
@@ -671,14 +689,19 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     /** A range that reads several partitions has the lowest of their watermarks, which depends on timing. The event's own does not. */
-    private boolean isTooLate(Records batch) {
+    private boolean isTooLate() {
         EventTime<V> time = stage.eventTime();
         if (time == null || time.lateTopic() == null) {
             return false;
         }
         long limitMillis = time.tooLateFrom(timestampMillis);
         return watermark.hasReached(limitMillis)
-                || places.placeOf(batch, index, watermark).watermark().hasReached(limitMillis);
+                || watermarkOfSource().hasReached(limitMillis);
+    }
+
+    /** That of the event's own partition, just before it. */
+    private Watermark watermarkOfSource() {
+        return places.placeOf(Objects.requireNonNull(records), index, watermark).watermark();
     }
 
     private Outcome callForTimer(CachedKey ofKey, Timer due) throws Exception {

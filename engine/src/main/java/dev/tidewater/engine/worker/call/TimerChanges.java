@@ -146,9 +146,14 @@ public final class TimerChanges implements Timers {
 
     @Override
     public boolean isLate(long millis) {
-        unwinding |= !watermark.knowsWhetherItHasReached(millis);
+        return hasReached(watermark, millis);
+    }
+
+    /** If that is not known yet, the caller must settle this watermark before it makes the call again. */
+    boolean hasReached(Watermark asked, long millis) {
+        unwinding |= !asked.knowsWhetherItHasReached(millis);
         throwIfUnwinding();
-        return watermark.hasReached(millis);
+        return asked.hasReached(millis);
     }
 
     @Override

@@ -237,7 +237,7 @@ public final class InputFetcher {
             queue.takeOnly(new SourceFilter(history, partitioner, index, source));
             sources.add(new SourceQueue(source, queue));
         }
-        return new MergedInput(this, ports.loop(), sources, start.watermark());
+        return new MergedInput(this, ports.loop(), sources, start, history.growths());
     }
 
     /** Finds the confirmed ends of some sources' partitions, in their order. */

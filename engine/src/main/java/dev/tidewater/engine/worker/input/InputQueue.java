@@ -151,6 +151,9 @@ public final class InputQueue implements RangeInput {
     /** Its records from here on cannot be processed yet, since they may have to follow those of another source. */
     long clearedUntil = Long.MAX_VALUE;
 
+    /** It takes no record from here on, until its range has passed the cut of a growth. */
+    private long pauseOffset = Long.MAX_VALUE;
+
     /** Whether the epoch of the record before its offset has been asked for. */
     boolean lookedBack;
 
@@ -466,6 +469,13 @@ public final class InputQueue implements RangeInput {
         filter = own;
     }
 
+    void pauseAt(long offset) {
+        if (offset > pauseOffset) {
+            retryAtNanos = Long.MIN_VALUE;
+        }
+        pauseOffset = offset;
+    }
+
     /** Oldest first. */
     SequencedCollection<Share> shares() {
         return shares;
@@ -694,6 +704,11 @@ public final class InputQueue implements RangeInput {
             // An oversized record will be rejected, and tells nothing of the time.
             boolean whole = !records.isOversized(i);
             if (offset >= readOffset) {
+                if (offset >= pauseOffset) {
+                    untilOffset = offset;
+                    readAgainLater(batch, clock);
+                    break;
+                }
                 // A preload file mixes partitions, and the times of one would make the records of another late.
                 after = whole && !PreloadOffsets.contains(offset) ? clock.after(records, i) : WatermarkRule.NONE;
             }

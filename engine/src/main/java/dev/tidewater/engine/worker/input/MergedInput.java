@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.Loop;
@@ -43,26 +44,31 @@ public final class MergedInput implements RangeInput {
     private final List<SourceQueue> sources;
 
     private final List<GenerationGate> gates = new ArrayList<>();
+
+    /** Those that are not done, earlier generations first. */
+    private final List<CutPassage> passages = new ArrayList<>();
+
     private final Deque<Turn> turns = new ArrayDeque<>();
     private long nextRank;
 
     /** The watermark after the last turn. */
     private Watermark frontier;
 
-    MergedInput(InputFetcher fetcher, Loop loop, List<SourceQueue> sources, long watermark) {
+    MergedInput(InputFetcher fetcher, Loop loop, List<SourceQueue> sources, Checkpoint start, List<Growth> growths) {
         this.fetcher = fetcher;
         this.sources = sources;
-        this.frontier = Watermark.of(watermark);
+        this.frontier = Watermark.of(start.watermark());
         List<SourceQueue> earlier = new ArrayList<>();
         sources.stream()
                 .collect(Collectors.groupingBy(each -> each.source.generation(), TreeMap::new, Collectors.toList()))
-                .values()
-                .forEach(generation -> {
+                .forEach((number, generation) -> {
                     if (!earlier.isEmpty()) {
                         gates.add(new GenerationGate(generation, List.copyOf(earlier), fetcher, loop));
+                        growths.get(number - 1).cut().ifPresent(cut -> passages.add(new CutPassage(cut, generation, earlier, start, fetcher, loop)));
                     }
                     earlier.addAll(generation);
                 });
+        placePauses();
     }
 
     public InputQueue queueOf(Source source) {
@@ -84,6 +90,7 @@ public final class MergedInput implements RangeInput {
     public void close() {
         forgetTurns();
         gates.forEach(GenerationGate::close);
+        passages.forEach(CutPassage::close);
         sources.forEach(source -> fetcher.close(source.queue));
     }
 
@@ -94,12 +101,35 @@ public final class MergedInput implements RangeInput {
 
     @Override
     public void beginTurn() {
+        if (!passages.isEmpty()) {
+            passCuts();
+        }
         admit(sources.getFirst());
         for (GenerationGate gate : gates) {
             gate.advance();
             gate.sources().forEach(this::admit);
         }
         raiseFrontier();
+    }
+
+    private void passCuts() {
+        boolean hasAdvanced = false;
+        for (CutPassage passage : passages) {
+            hasAdvanced |= passage.advance();
+        }
+        if (hasAdvanced) {
+            passages.removeIf(CutPassage::isDone);
+            placePauses();
+        }
+    }
+
+    private void placePauses() {
+        for (SourceQueue source : sources) {
+            source.queue.pauseAt(passages.stream()
+                    .mapToLong(passage -> passage.pauseOf(source))
+                    .min()
+                    .orElse(Long.MAX_VALUE));
+        }
     }
 
     private void admit(SourceQueue source) {
@@ -252,7 +282,8 @@ public final class MergedInput implements RangeInput {
                     queue.position(),
                     queue.watermark(),
                     queue.readEnds(),
-                    queue.futureRecord()));
+                    queue.futureRecord(),
+ sources.get(i).floor));
         }
         return advances;
     }

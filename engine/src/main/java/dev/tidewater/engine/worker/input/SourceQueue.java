@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.input;
 
+import dev.tidewater.engine.storage.checkpoint.SourceFloor;
+import java.util.Optional;
 import dev.tidewater.engine.keyspace.Source;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +14,23 @@ final class SourceQueue {
     /** How many of its queue's batches have turns. */
     int admitted;
 
+    /** Present if a growth with a cut has added it. Its {@link CutPassage} works that out. */
+    Optional<SourceFloor> floor = Optional.empty();
+
+    boolean awaitsFloor;
+
     SourceQueue(Source source, InputQueue queue) {
         this.source = source;
         this.queue = queue;
+    }
+
+    /** It has taken no record since it was started, so the floor holds for them all. */
+    void onFloorKnown() {
+        if (!queue.isEmpty()) {
+            throw new IllegalStateException(queue.range() + " took records before its floor was known");
+        }
+        awaitsFloor = false;
+        queue.raiseWatermark(floor.orElseThrow().millis());
     }
 
     /** The first batch with no turn. */

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * What is sent to both twins, and when. Every timestamp is right, and no two are equal.
  *
  * @param endMillis when the last use is sent. Later records only move the watermarks
+ * @param growth of the uses, if some are late. Their partitions decide which, so both twins must have the same
  */
-public record Script(List<Sent> records, long endMillis) {
+public record Script(List<Sent> records, long endMillis, Optional<Growth> growth) {
     static final String USES = "uses";
     static final String PAYMENTS = "payments";
     static final String PLANS = "plans";
@@ -32,6 +33,9 @@ public record Script(List<Sent> records, long endMillis) {
     /** A lookup that keeps up may see a change of a broadcast table that is sent just after its event. */
     private static final long QUIET_BEFORE_A_TARIFF_MILLIS = 1_000;
 
+    /** The job knows where a growth came only to within one of the controllers' polls. */
+    private static final long QUIET_BEFORE_A_GROWTH_MILLIS = 1_000;
+
     private static final long LONGEST_WAIT_MILLIS = 12_000;
 
     /** Event times are coarse, so that many are equal, and fall on the edges of windows. */
@@ -41,11 +45,20 @@ public record Script(List<Sent> records, long endMillis) {
     record Sent(
             long millis, String topic, String key, @Nullable String value) {}
 
-    public static Script draw(Dice dice, long startMillis, boolean hasLateUses) {
+    record Growth(long millis, int partitions) {}
+
+    public static Script draw(Dice dice, long startMillis, boolean hasLateUses, int partitions) {
         int keys = dice.between(3, 16);
         long endMillis = startMillis + LENGTH_MILLIS;
         List<Sent> records = new ArrayList<>();
+        long growsAfterMillis = hasLateUses && dice.chance(0.7) ? startMillis + dice.uniform(3_000, 20_000) : endMillis;
+        Optional<Growth> growth = Optional.empty();
         for (long millis = startMillis; millis < endMillis; millis += dice.spread(1, 300)) {
+            if (growth.isEmpty() && millis >= growsAfterMillis) {
+                millis += QUIET_BEFORE_A_GROWTH_MILLIS;
+                growth = Optional.of(new Growth(millis, dice.chance(0.5) ? partitions + 1 : 2 * partitions));
+                continue;
+            }
             if (dice.chance(0.008)) {
                 millis += QUIET_BEFORE_A_TARIFF_MILLIS;
                 records.add(new Sent(millis, TARIFFS, TARIFFS, dice.chance(0.2) ? null : "t" + records.size()));
@@ -65,7 +78,7 @@ public record Script(List<Sent> records, long endMillis) {
                 records.add(new Sent(++lastMillis, topic, "filler" + key, lastMillis + FILLER));
             }
         }
-        return new Script(records, endMillis);
+        return new Script(records, endMillis, growth);
     }
 
     static long timeOf(String value) {
@@ -74,6 +87,11 @@ public record Script(List<Sent> records, long endMillis) {
 
     static boolean counts(String value) {
         return !value.endsWith(FILLER);
+    }
+
+    /** The growth that has come before a record, if its topic has one. */
+    Optional<Growth> growthBefore(Sent sent) {
+        return growth.filter(it -> sent.topic().equals(USES) && it.millis() < sent.millis());
     }
 
     Stream<Sent> in(String topic) {

@@ -1,0 +1,292 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An event is its own time, and is a result unless it is late. One that ends in "!" blocks its range until the job is mended. */
+class GrowthCutTest {
+    private static final EventTime<String> TIME =
+            EventTime.<String>of(GrowthCutTest::timeOf, Duration.ZERO).lateTo("late");
+
+    private static long timeOf(String event) {
+        return Long.parseLong(event.replace("!", ""));
+    }
+
+    @Nested
+    class OneGrowth extends Staged {
+        @ParameterizedTest
+        @ValueSource(strings = {"calm", "backlog", "new controllers"})
+        void aNewPartitionBeginsAtTheWatermarkThatItsHomeHadAtTheGrowth(String run) {
+            startOneWorker();
+            if (!run.equals("calm")) {
+                stopWorkers();
+            }
+            sendTo(0, "500");
+            growTo(2);
+            if (run.equals("new controllers")) {
+                restart(cluster.controllers());
+            }
+            sendAroundTheCut();
+            startWorkers();
+
+            assertCounted(500L, 600L, 900L);
+        }
+
+        @Test
+        void theCutGoesThroughASplitAndAMerge() {
+            blockBeforeTheCut();
+            for (Command move : List.of(new Command.Split(Optional.empty()), new Command.Merge(Optional.empty()))) {
+                operator.client().command(move, _ -> {});
+                pass(20);
+            }
+            mend();
+
+            assertCounted(50L, 500L, 600L, 900L);
+        }
+
+        @Test
+        void theCutGoesThroughASavepoint() {
+            blockBeforeTheCut();
+            SavepointId saved = saveAndLoseTheJob();
+            mend();
+            restore(saved, false);
+
+            assertCounted(50L, 500L, 600L, 900L);
+        }
+
+        @Test
+        void soDoesThatOfAGrowthWhichTheJobHasYetToFollow() {
+            startOneWorker();
+            stopWorkers();
+            sendTo(1, 4, "500");
+            growTo(4);
+            sendTo(1, "100");
+            sendTo(1, "600");
+            startWorkers();
+            assertThat(problems()).anyMatch(problem -> problem.contains("has 4 partitions but had 1"));
+            restore(saveAndLoseTheJob(), false);
+            order(new Remedy.FollowInput("", List.of(4)));
+
+            assertCounted(500L, 600L);
+        }
+
+        @Test
+        void aCutEndsWhereItsPartitionDoesIfKafkaHasLostUnreadRecords() {
+            startOneWorker();
+            stopWorkers();
+            sendTo(0, "50");
+            sendTo(0, "500");
+            growTo(2);
+            only(INPUT).truncate(1);
+            sendTo(1, "10");
+            sendTo(1, "100");
+            startWorkers();
+
+            assertCounted(50L, 100L);
+        }
+
+        @Test
+        void withNoControllerAtTheGrowthTheRangesOwnWatermarkCounts() {
+            startOneWorker();
+            sendTo(0, "50");
+            cluster.machines().forEach(Machine::kill);
+            sendTo(0, "500");
+            growTo(2);
+            sendTo(1, "10");
+            sendTo(1, "100");
+            cluster.controllers().forEach(cluster::boot);
+            startWorkers();
+
+            assertCounted(50L, 100L, 500L);
+        }
+
+        @Test
+        void aGrowthThatWasFollowedAtLevelTwoHasNoCut() {
+            cluster.pinFeatureLevel(2);
+            blockBeforeTheCut();
+            cluster.unpinFeatureLevel();
+            order(new Remedy.RaiseFeatureLevel(Optional.empty()));
+            mend();
+
+            assertCounted(50L, 100L, 500L, 600L, 900L);
+        }
+
+        private void blockBeforeTheCut() {
+            startOneWorker();
+            sendTo(0, "50!");
+            sendTo(0, "500");
+            growTo(2);
+            sendAroundTheCut();
+            pass(30);
+            assertThat(counts()).isEmpty();
+        }
+
+        private void sendAroundTheCut() {
+            sendTo(0, "900");
+            sendTo(1, "100");
+            sendTo(1, "600");
+        }
+    }
+
+    @Nested
+    class TwoGrowths extends Staged {
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void theLowestOfTheEarlierPartitionsCounts(boolean isDown) {
+            startOneWorker();
+            if (isDown) {
+                stopWorkers();
+            }
+            sendTo(0, "300");
+            growTo(2);
+            sendTo(0, "900");
+            sendTo(1, "200");
+            sendTo(1, "500");
+            growTo(4);
+            sendTo(1, "800");
+            sendTo(2, "600");
+            sendTo(3, "400");
+            startWorkers();
+            if (isDown) {
+                order(new Remedy.FollowInput("", List.of(2, 4)));
+            }
+
+            assertCounted(300L, 500L, 600L, 800L, 900L);
+        }
+
+        @Test
+        void aNewOwnerKnowsTheWatermarkThatAPartitionHadAtTheCut() {
+            startOneWorker();
+            growTo(2);
+            sendTo(1, "10!");
+            sendTo(0, "500");
+            sendTo(1, "700");
+            growTo(4);
+            sendTo(0, "900");
+            sendTo(2, "600");
+            sendTo(3, "400");
+            pass(30);
+            restart(cluster.workers());
+            pass(30);
+            assertThat(counts()).containsExactly(500L, 900L);
+            mend();
+
+            assertCounted(10L, 500L, 600L, 700L, 900L);
+        }
+
+        @Test
+        void whatOneHomeBroughtToAPartitionMakesNoEventOfAnotherLate() {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            sendTo(0, "100");
+            sendTo(1, "500");
+            growTo(3);
+            growTo(4);
+            order(new Remedy.FollowInput("", List.of()));
+            String returned = IntStream.range(0, 100)
+                    .mapToObj(number -> "k" + number)
+                    .filter(key -> scenario.partitionOf(key, 4) == 0 && scenario.partitionOf(key, 3) != 0)
+                    .findFirst()
+                    .orElseThrow();
+            send(returned, "200");
+
+            assertCounted(100L, 200L, 500L);
+        }
+    }
+
+    @Nested
+    class WithLimitedSteps extends Staged {
+        WithLimitedSteps() {
+            super(TIME.steppingAtMost(Duration.ofMillis(100)), new AtomicBoolean());
+        }
+
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void aNewPartitionStepsOnFromTheCut(boolean isDown) {
+            startOneWorker();
+            sendTo(0, "0");
+            sendTo(0, "100");
+            if (isDown) {
+                stopWorkers();
+            }
+            List.of("200", "300", "400").forEach(millis -> sendTo(0, millis));
+            growTo(2);
+            sendTo(1, "490");
+            sendTo(1, "450");
+            startWorkers();
+
+            assertCounted(0L, 100L, 200L, 300L, 400L, 490L);
+        }
+    }
+
+    private abstract static class Staged extends StagedRows {
+        private final AtomicBoolean isMended;
+
+        Staged() {
+            this(TIME, new AtomicBoolean());
+        }
+
+        Staged(EventTime<String> time, AtomicBoolean isMended) {
+            super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+                    .eventTime(time)
+                    .writing(COUNTS)
+                    .process((key, event, context) -> {
+                        if (event.endsWith("!") && !isMended.get()) {
+                            throw new IllegalStateException("the job has not been mended");
+                        }
+                        context.emit(COUNTS, key, timeOf(event));
+                    }));
+            this.isMended = isMended;
+        }
+
+        void sendTo(int partition, String event) {
+            sendTo(partition, cluster.kafka().partitions(INPUT).size(), event);
+        }
+
+        /** With a key that belongs there once the topic has so many partitions. */
+        void sendTo(int partition, int partitions, String event) {
+            send(keyIn(partition, partitions), event);
+            pass(2);
+        }
+
+        void growTo(int partitions) {
+            cluster.kafka().grow(INPUT, partitions);
+            pass(30);
+        }
+
+        void stopWorkers() {
+            cluster.workers().forEach(Machine::kill);
+        }
+
+        void startWorkers() {
+            cluster.workers().forEach(cluster::boot);
+            pass(30);
+        }
+
+        void mend() {
+            isMended.set(true);
+        }
+
+        void assertCounted(Long... times) {
+            pass(60);
+            assertThat(problems()).isEmpty();
+            assertThat(counts()).containsExactlyInAnyOrder(times);
+        }
+    }
+}
