@@ -38,7 +38,7 @@ final class TwinsSimulation extends Simulation {
     void play() {
         Dice dice = world.dice().fork();
         Recipe recipe = Recipe.draw(dice);
-        Script script = Script.draw(dice, timeline().wallMillis() + Twin.HEAD_START.toMillis(), recipe.hasLateUses(), scenario.partitions());
+        Script script = Script.draw(dice, timeline().wallMillis() + Twin.HEAD_START.toMillis(), recipe.hasLateUses());
         Answers right = Batch.compute(recipe, script, scenario);
         recipe.steps().forEach(world.coverage()::reached);
         LOG.info("seed {}: {} {}", seed, recipe, scenario);

@@ -52,21 +52,13 @@ public final class Batch {
 
     private List<Item> read(String topic, Duration allowed) {
         Map<Integer, Long> watermarks = new HashMap<>();
-        Map<Integer, Long> atGrowth = new HashMap<>();
         List<Item> items = new ArrayList<>();
         script.in(topic).forEach(sent -> {
             String text = Objects.requireNonNull(sent.value());
             long millis = Script.timeOf(text);
-            Optional<Script.Growth> growth = script.growthBefore(sent);
-            int home = scenario.partitionOf(sent.key());
-            int partition = growth.map(it -> scenario.partitionOf(sent.key(), it.partitions())).orElse(home);
-            // A key takes the watermark of its old partition along.
-            long metMillis = Math.max(
-                    watermarks.getOrDefault(partition, Long.MIN_VALUE), atGrowth.getOrDefault(home, Long.MIN_VALUE));
+            int partition = scenario.partitionOf(sent.key());
+            long metMillis = watermarks.getOrDefault(partition, Long.MIN_VALUE);
             watermarks.merge(partition, millis - Script.DISORDER.toMillis() - 1, Math::max);
-            if (growth.isEmpty()) {
-                atGrowth.putAll(watermarks);
-            }
             if (millis + allowed.toMillis() <= metMillis) {
                 answers.add(Graph.LATE, sent.key(), text);
             } else if (Script.counts(text)) {

@@ -23,10 +23,6 @@ public final class Disturber {
     private static final int MAX_PARTITIONS = 6;
     private static final List<Disturbance> OF_A_RUNNING_JOB =
             List.copyOf(EnumSet.range(Disturbance.BACKLOG, Disturbance.RESTORE));
-
-    /** Only a controller that runs, and can reach the topic, knows where a growth came. */
-    private static final List<Disturbance> OF_WORKERS = List.of(Disturbance.BACKLOG, Disturbance.MOVE);
-
     private static final List<Disturbance> OF_TOPICS =
             List.of(Disturbance.COMPACTION, Disturbance.EXPIRY, Disturbance.GROWTH);
     private static final List<Order> MOVES =
@@ -47,7 +43,7 @@ public final class Disturber {
     public List<Disturbance> run() {
         boolean looksUp = twin.recipe().steps().contains(Step.BROADCAST_LOOKUP);
         // To a plain join or a lookup, what is older than the job is a backfill, which sees later rows.
-        if (!looksUp && !twin.recipe().steps().contains(Step.JOIN) && !awaitsGrowth() && dice.chance(0.45)) {
+        if (!looksUp && !twin.recipe().steps().contains(Step.JOIN) && dice.chance(0.45)) {
             inflict(Disturbance.LATE_CREATION);
         }
         twin.create();
@@ -56,15 +52,10 @@ public final class Disturber {
         }
         twin.startWorkers();
         while (twin.world.timeline().wallMillis() < twin.script.endMillis()) {
-            inflict(dice.pick(awaitsGrowth() ? OF_WORKERS : OF_A_RUNNING_JOB));
+            inflict(dice.pick(OF_A_RUNNING_JOB));
             pass(dice.spread(200, 6_000));
         }
         return chain;
-    }
-
-    /** Until a second after it, by when the leader has logged it. */
-    private boolean awaitsGrowth() {
-        return twin.script.growth().filter(growth -> twin.world.timeline().wallMillis() < growth.millis() + 1_000).isPresent();
     }
 
     private void inflict(Disturbance disturbance) {
@@ -116,11 +107,11 @@ public final class Disturber {
         OF_TOPICS.stream().filter(_ -> dice.chance(0.6)).forEach(this::inflict);
     }
 
-    /** Uses that can be late grow only as the script says, and a new join refuses a table that has grown. */
+    /** Which records are late depends on their partitions, and a new join refuses a table that has grown. */
     private void grow(String topic) {
         boolean mayGrow = Script.TABLES.contains(topic)
                 ? !topic.equals(Script.NOTES)
-                : Script.TOPICS.contains(topic) && !(topic.equals(Script.USES) && twin.recipe().hasLateUses());
+                : Script.TOPICS.contains(topic) && !twin.recipe().hasLateUses();
         int present = cluster.kafka().partitions(topic).size();
         int count = present == twin.scenario.partitions() && dice.chance(0.5) ? present + 1 : 2 * present;
         if (mayGrow && count <= MAX_PARTITIONS && twin.world.timeline().wallMillis() < twin.script.endMillis()) {

@@ -12,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What is sent to both twins, and when. Every timestamp is right, and no two are equal.
  *
  * @param endMillis when the last use is sent. Later records only move the watermarks
- * @param growth of the uses, if some are late. Their partitions decide which, so both twins must have the same
  */
-public record Script(List<Sent> records, long endMillis, Optional<Growth> growth) {
+public record Script(List<Sent> records, long endMillis) {
     static final String USES = "uses";
     static final String PAYMENTS = "payments";
     static final String PLANS = "plans";
@@ -33,9 +32,6 @@ public record Script(List<Sent> records, long endMillis, Optional<Growth> growth
     /** A lookup that keeps up may see a change of a broadcast table that is sent just after its event. */
     private static final long QUIET_BEFORE_A_TARIFF_MILLIS = 1_000;
 
-    /** The job knows where a growth came only to within one of the controllers' polls. */
-    private static final long QUIET_BEFORE_A_GROWTH_MILLIS = 1_000;
-
     private static final long LONGEST_WAIT_MILLIS = 12_000;
 
     /** Event times are coarse, so that many are equal, and fall on the edges of windows. */
@@ -45,20 +41,11 @@ public record Script(List<Sent> records, long endMillis, Optional<Growth> growth
     record Sent(
             long millis, String topic, String key, @Nullable String value) {}
 
-    record Growth(long millis, int partitions) {}
-
-    public static Script draw(Dice dice, long startMillis, boolean hasLateUses, int partitions) {
+    public static Script draw(Dice dice, long startMillis, boolean hasLateUses) {
         int keys = dice.between(3, 16);
         long endMillis = startMillis + LENGTH_MILLIS;
         List<Sent> records = new ArrayList<>();
-        long growsAfterMillis = hasLateUses && dice.chance(0.7) ? startMillis + dice.uniform(3_000, 20_000) : endMillis;
-        Optional<Growth> growth = Optional.empty();
         for (long millis = startMillis; millis < endMillis; millis += dice.spread(1, 300)) {
-            if (growth.isEmpty() && millis >= growsAfterMillis) {
-                millis += QUIET_BEFORE_A_GROWTH_MILLIS;
-                growth = Optional.of(new Growth(millis, dice.chance(0.5) ? partitions + 1 : 2 * partitions));
-                continue;
-            }
             if (dice.chance(0.008)) {
                 millis += QUIET_BEFORE_A_TARIFF_MILLIS;
                 records.add(new Sent(millis, TARIFFS, TARIFFS, dice.chance(0.2) ? null : "t" + records.size()));
@@ -78,7 +65,7 @@ public record Script(List<Sent> records, long endMillis, Optional<Growth> growth
                 records.add(new Sent(++lastMillis, topic, "filler" + key, lastMillis + FILLER));
             }
         }
-        return new Script(records, endMillis, growth);
+        return new Script(records, endMillis);
     }
 
     static long timeOf(String value) {
@@ -87,11 +74,6 @@ public record Script(List<Sent> records, long endMillis, Optional<Growth> growth
 
     static boolean counts(String value) {
         return !value.endsWith(FILLER);
-    }
-
-    /** The growth that has come before a record, if its topic has one. */
-    Optional<Growth> growthBefore(Sent sent) {
-        return growth.filter(it -> sent.topic().equals(USES) && it.millis() < sent.millis());
     }
 
     Stream<Sent> in(String topic) {

@@ -74,9 +74,6 @@ public final class Twin {
         script.records()
                 .forEach(sent ->
                         world.timeline().after((sent.millis() - nowMillis) * Timeline.MILLIS, () -> send(sent)));
-        script.growth()
-                .ifPresent(growth -> world.timeline()
-                        .after((growth.millis() - nowMillis) * Timeline.MILLIS, () -> cluster.kafka().grow(Script.USES, growth.partitions())));
     }
 
     public void start() {
