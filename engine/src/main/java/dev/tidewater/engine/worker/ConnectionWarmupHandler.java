@@ -6,7 +6,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -6,7 +6,7 @@ import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.RpcEndpoint;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -7,8 +7,8 @@ import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.lsm.StoredFiles;
 import dev.tidewater.engine.worker.migration.MigrationSource;
-import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.Collection;
 import java.util.List;
 

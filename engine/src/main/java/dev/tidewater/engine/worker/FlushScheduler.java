@@ -2,10 +2,11 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.worker.migration.JournalReplay;
 import dev.tidewater.engine.worker.migration.RangeState;
-import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,14 +25,16 @@ final class FlushScheduler {
             Comparator.comparingLong(state -> state.upkeep().oldestChangeNanos());
 
     private final TermContext termContext;
+    private final JournalReplay replay;
     private final Collection<RangeTask> ranges;
     private final StoreBacklog backlog;
     private long recentBytes;
     private long journalBytesAtLastStart;
 
-    FlushScheduler(TermContext termContext, Collection<RangeTask> ranges, StoreBacklog backlog) {
+    FlushScheduler(TermContext termContext, JournalReplay replay, Collection<RangeTask> ranges, StoreBacklog backlog) {
         this.backlog = backlog;
         this.termContext = termContext;
+        this.replay = replay;
         this.ranges = ranges;
     }
 
@@ -62,7 +65,7 @@ final class FlushScheduler {
         termContext.localFiles().uploadPace().tick(mostLayers, urgent);
         int mostAtOnce = pressure() > 2 && recentBytes <= TINY_BYTES ? Integer.MAX_VALUE : MAX_AT_ONCE;
         for (RangeState state : open) {
-            if (running < mostAtOnce && state.upkeep().flushParked(termContext.replay()::read, urgent)) {
+            if (running < mostAtOnce && state.upkeep().flushParked(replay::read, urgent)) {
                 running++;
             }
         }
@@ -116,7 +119,7 @@ final class FlushScheduler {
         return pressure() > 2
                 && ranges.stream()
                         .flatMap(range -> range.whileOpen().stream())
-                        .anyMatch(RangeProcessor::hasUnsealedWrites);
+                        .anyMatch(open -> open.checkpoints().hasUnsealedWrites());
     }
 
     /** Ranges that began together would fall due together for ever, so each goes as its share of the journal fills. */

@@ -19,10 +19,9 @@ import dev.tidewater.engine.worker.commit.TermOutputs;
 import dev.tidewater.engine.worker.lsm.DiskCache;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.TroubleLog;
-import dev.tidewater.engine.worker.migration.TermContext;
-import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -116,8 +115,9 @@ final class HeartbeatBuilder {
         long unpublishedNanos = taskContext.committer().unpublishedNanos();
         return ranges.stream()
                 .flatMap(range -> range.whileOpen().stream())
-                .mapToLong(range ->
-                        Math.max(inTurn(range.oldestEventNanos(now), unpublishedNanos), range.unreadNanos(now)))
+                .mapToLong(range -> Math.max(
+                        inTurn(range.reporter().oldestEventNanos(now), unpublishedNanos),
+                        range.reporter().unreadNanos(now)))
                 .max()
                 .orElse(0);
     }
@@ -208,7 +208,8 @@ final class HeartbeatBuilder {
     private List<Demand> demands() {
         return ranges.stream()
                 .filter(_ -> termContext.features().has(Feature.DEMAND))
-                .flatMap(range -> range.whileOpen().flatMap(RangeProcessor::demand).stream())
+                .flatMap(range ->
+                        range.whileOpen().flatMap(open -> open.reporter().demand()).stream())
                 .toList();
     }
 

@@ -2,9 +2,9 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.TermCounters;
-import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
@@ -64,7 +64,7 @@ final class JobIdleness {
             if (open.isEmpty()) {
                 return Optional.empty();
             }
-            lowest = Math.min(lowest, open.get().awaitedMark());
+            lowest = Math.min(lowest, open.get().marks().awaitedMark());
         }
         return Optional.of(lowest);
     }

@@ -142,7 +142,7 @@ final class LongWaitLog {
                 after.misses() - before.misses(),
                 after.fetches() - before.fetches(),
                 after.storeReads() - before.storeReads(),
-                Amounts.bytes(taskContext.termContext().throttle().recentBytesPerSecond()));
+                Amounts.bytes(taskContext.migration().throttle().recentBytesPerSecond()));
     }
 
     private static String shares(Map<Wait, Integer> ticks) {

@@ -9,7 +9,8 @@ import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import dev.tidewater.engine.worker.lsm.ManifestRewrite;
 import dev.tidewater.engine.worker.lsm.PoolCopies;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.migration.JournalReplay;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,12 +43,14 @@ final class PartCopies {
     private record Name(SavepointId savepoint, Epoch epoch) {}
 
     private final TermContext termContext;
+    private final JournalReplay replay;
     private final Map<Name, Part> parts = new LinkedHashMap<>();
     private @Nullable Part inHand;
     private long askedNanos;
 
-    PartCopies(TermContext termContext) {
+    PartCopies(TermContext termContext, JournalReplay replay) {
         this.termContext = termContext;
+        this.replay = replay;
     }
 
     Response serve(Request.CopyParts request) {
@@ -96,7 +99,7 @@ final class PartCopies {
         for (int i = 0; i < part.spanCount; i++) {
             int index = i;
             Span span = source.spans().get(i);
-            termContext.replay().read(span, sections -> {
+            replay.read(span, sections -> {
                 part.spans.put(index, new LsmMaintenance.Inherited(span.slice(), sections));
                 copyNext();
             });

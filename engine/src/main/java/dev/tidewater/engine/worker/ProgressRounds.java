@@ -6,7 +6,6 @@ import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.Joins;
-import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
 import java.time.Duration;
@@ -134,7 +133,7 @@ final class ProgressRounds {
         }
         isRoundOwed = false;
         for (RangeTask range : ranges) {
-            if (range.whileOpen().map(RangeProcessor::progress).orElse(null) instanceof ConfirmedEnds ends) {
+            if (range.whileOpen().map(open -> open.tables().progress()).orElse(null) instanceof ConfirmedEnds ends) {
                 ends.ask(context.termContext().ports(), context.inputs().layout(), isWanted, context.wake());
             }
         }

@@ -135,7 +135,7 @@ final class QueryHandler {
         CachedKey key = cache.key(read.key());
         if (read.cells().isPresent()) {
             long nowMillis = taskContext.stages().clock().nowMillis();
-            long watermark = owner.committedWatermarkOf(key.hash());
+            long watermark = owner.marks().committedWatermarkOf(key.hash());
             Selection cells = read.cells().get();
             if (isUnreadable(call.stage(), cells)) {
                 decline(reading, "this node's code is too old to decode that state; ask a newer one");
@@ -186,7 +186,7 @@ final class QueryHandler {
     private void view(RangeProcessor owner, JobCall<?, ?> call, CachedKey key, Reading reading) {
         RangeCache cache = owner.state().cache();
         long nowMillis = taskContext.stages().clock().nowMillis();
-        long watermark = owner.committedWatermarkOf(key.hash());
+        long watermark = owner.marks().committedWatermarkOf(key.hash());
         int partition = call.partitionOf(key.bytes());
         call.serve(owner.undeclared());
         taskContext.running().enterView(partition, key.bytes());
@@ -264,7 +264,7 @@ final class QueryHandler {
         boolean allowStale = reading.request.allowStale();
         boolean atOnce =
                 allowStale && key.lastCommit() <= taskContext.committer().counted();
-        ReadAnswer answer = owner.answer(view, key.hash(), atOnce);
+        ReadAnswer answer = owner.checkpoints().answer(view, key.hash(), atOnce);
         int bytes = answer.bytes();
         if (bytes > ReadAnswer.MAX_BYTES) {
             refuse(

@@ -12,7 +12,6 @@ import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.task.Holding;
-import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
 import java.time.Duration;
@@ -147,7 +146,7 @@ final class SavepointHandler {
         return request.ranges().stream()
                 .map(reach -> Optional.ofNullable(ranges.get(reach.epoch()))
                         .flatMap(RangeTask::whileOpen)
-                        .map(RangeProcessor::holding)
+                        .map(open -> open.marks().holding())
                         .orElse(Holding.UNKNOWN))
                 .collect(Collectors.toSet());
     }

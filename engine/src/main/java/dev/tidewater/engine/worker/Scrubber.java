@@ -11,7 +11,7 @@ import dev.tidewater.engine.storage.sst.Damage;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstVerifier;
 import dev.tidewater.engine.storage.sst.SstView;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

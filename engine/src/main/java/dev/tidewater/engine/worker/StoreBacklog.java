@@ -3,7 +3,7 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.worker.migration.RangeState;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;

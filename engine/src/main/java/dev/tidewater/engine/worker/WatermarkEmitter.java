@@ -54,9 +54,11 @@ final class WatermarkEmitter {
 
         long of(RangeProcessor range) {
             if (this == WATERMARK) {
-                return range.isLoadingVersions() ? WatermarkRule.NONE : range.nextMark();
+                return range.marks().isLoadingVersions()
+                        ? WatermarkRule.NONE
+                        : range.marks().nextMark();
             }
-            return Objects.requireNonNull(range.progress()).deliveredMillis();
+            return Objects.requireNonNull(range.tables().progress()).deliveredMillis();
         }
 
         byte[] encode(List<RangeWatermark> marks) {

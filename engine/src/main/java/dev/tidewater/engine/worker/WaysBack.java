@@ -10,7 +10,6 @@ import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.migration.JournalReplay;
-import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeTask;
 import java.util.HashMap;
 import java.util.List;
@@ -38,10 +37,10 @@ final class WaysBack {
     private final Map<Epoch, Integer> notices = new HashMap<>();
     private boolean ending;
 
-    WaysBack(TermContext termContext, Committer committer, Map<Epoch, RangeTask> ranges, Runnable endTerm) {
-        this.ports = termContext.ports();
+    WaysBack(Ports ports, JournalReplay replay, Committer committer, Map<Epoch, RangeTask> ranges, Runnable endTerm) {
+        this.ports = ports;
         this.committer = committer;
-        this.replay = termContext.replay();
+        this.replay = replay;
         this.ranges = ranges;
         this.endTerm = endTerm;
     }

@@ -39,12 +39,13 @@ import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.input.PartitionCheck;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
+import dev.tidewater.engine.worker.migration.MigrationContext;
 import dev.tidewater.engine.worker.migration.MigrationSource;
 import dev.tidewater.engine.worker.migration.RangeState;
-import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
 import dev.tidewater.engine.worker.task.TaskContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -73,6 +74,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final Lifetime lifetime;
     private final Ports ports;
     private final TermContext termContext;
+    private final MigrationContext migration;
 
     private final Runnable onGranted;
     private final Consumer<Ending> onEnded;
@@ -129,12 +131,21 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.onGranted = worker.onGranted();
         this.onEnded = onEnded;
         JobTopology layout = first.layout();
-        this.termContext = TermContext.open(ports, settings, topics, layout, first.admission(), exchange);
+        this.termContext = TermContext.open(ports, settings, layout, first.admission(), exchange);
+        this.migration = MigrationContext.open(termContext, topics);
         this.link = new ControllerLink(termContext, worker.controllers(), this::heartbeatReport);
         CommitDraft draft = new CommitDraft(job, layout, first.admission().producerId(), termContext.features());
-        LatencyLog latencyLog = new LatencyLog(termContext);
+        LatencyLog latencyLog = new LatencyLog(termContext, migration.throttle()::recentBytesPerSecond);
         Committer committer = new Committer(
-                termContext, latencyLog, topics, draft, ranges, this::wake, link::reportSoon, () -> end(Ending.FENCED));
+                termContext,
+                latencyLog,
+                topics,
+                draft,
+                ranges,
+                migration.throttle()::onCommit,
+                this::wake,
+                link::reportSoon,
+                () -> end(Ending.FENCED));
         JobClock clock = new JobClock(
                 ports.loop(),
                 ports.log()::nowMillis,
@@ -171,6 +182,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 draft::maxRecordBytes);
         this.taskContext = new TaskContext(
                 termContext,
+                migration,
                 stages,
                 new ServiceRequests(
                         ports.tasks(),
@@ -191,16 +203,16 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 this::wake,
                 link::reportSoon);
         StoreBacklog backlog = new StoreBacklog(termContext, guard::isTroubled);
-        this.snapshots = new FlushScheduler(termContext, ranges.values(), backlog);
+        this.snapshots = new FlushScheduler(termContext, migration.replay(), ranges.values(), backlog);
         WorkingSetSaver workingSets =
-                new WorkingSetSaver(ports.loop(), settings, committer, termContext.throttle(), ranges);
-        this.departures = new MigrationSource(termContext, this::frozenCopy);
+                new WorkingSetSaver(ports.loop(), settings, committer, migration.throttle(), ranges);
+        this.departures = new MigrationSource(migration, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(termContext, layout);
         this.cuts = new SavepointHandler(taskContext, ranges);
-        this.partCopies = new PartCopies(termContext);
+        this.partCopies = new PartCopies(termContext, migration.replay());
         this.waiver = new JournalWaiver(committer, ranges.values());
         this.repairs = new StoreRepairer(termContext, leftovers, ranges.values(), committer::restatement);
-        this.waysBack = new WaysBack(termContext, committer, ranges, () -> end(Ending.FENCED));
+        this.waysBack = new WaysBack(ports, migration.replay(), committer, ranges, () -> end(Ending.FENCED));
         this.scrubber = new Scrubber(
                 termContext,
                 committer::restatement,
@@ -372,7 +384,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     }
 
     void leaveWithin(Duration patience) {
-        termContext.throttle().leaveWithin(patience);
+        migration.throttle().leaveWithin(patience);
     }
 
     /** @see Committer#quit */
@@ -511,8 +523,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             range.tick();
             bytesToMove += range.bytesToMove();
         }
-        termContext.throttle().onStoreReads(termContext.localFiles().files().storeReads());
-        termContext.throttle().tick(bytesToMove, taskContext.committer().commitStalledNanos());
+        migration.throttle().onStoreReads(termContext.localFiles().files().storeReads());
+        migration.throttle().tick(bytesToMove, taskContext.committer().commitStalledNanos());
         snapshots.startDue(taskContext.committer().counted());
         wake();
     }

@@ -108,7 +108,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private final TimeOfDay clock;
     private final StateAccess access;
     private final Parking parking;
-    private final Supplier<Outcome> code = this::attempt;
+    private final Supplier<Outcome> code;
     private final PinnedPages pins = new PinnedPages();
     private final TimerChanges timers;
     private final Emissions emissions;
@@ -170,6 +170,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
+        this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
         this.access = new StateAccess(shared, new Misses(), parking::requireItsThread, this::check);
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey, this::envelope);
         this.partitionIds = layout.ids().ofStage(number);
@@ -544,33 +545,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         return refusal == null ? outcome : new Outcome.Failed(refusal);
     }
 
-    /**
-     * A call that fails on the broadcast tables of its time would block its range for ever, so it sees the latest, which an operator can
-     * mend. A failure that would have passed anyway is told from that by a second try.
-     */
     private Outcome attempt() {
-        Outcome outcome = attemptWith(false);
-        if (!mayFailForItsRows(outcome)) {
-            return outcome;
-        }
-        outcome = attemptWith(true);
-        if (outcome instanceof Outcome.Failed || parking.isAbandoned()) {
-            return outcome;
-        }
-        outcome = attemptWith(false);
-        return mayFailForItsRows(outcome) ? attemptWith(true) : outcome;
-    }
-
-    private boolean mayFailForItsRows(Outcome outcome) {
-        return outcome instanceof Outcome.Failed(Throwable why)
-                && lookups.mayHaveSeenEarlierRows()
-                && !parking.isAbandoned()
-                && !hasServiceFailed
-                && !(why instanceof JoinOrderException || why instanceof UnknownSchemaException);
-    }
-
-    private Outcome attemptWith(boolean latestRows) {
-        lookups.showLatest(latestRows);
         Outcome outcome = runCode();
         onContextUsed = null;
         return unlessRefused(timers.isUnwinding() && !parking.isAbandoned() ? runCode() : outcome);

@@ -20,13 +20,14 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** Commits all of a term's ranges with one append, one commit at a time. {@link TermOutputs} publishes each commit's outputs after it. */
@@ -37,6 +38,7 @@ public final class Committer {
     private static final int PART_OVERHEAD_BYTES = 64;
 
     private final TermContext context;
+    private final LongConsumer onCommitLatency;
     private final LatencyLog latencies;
     private final Loop loop;
     private final Settings settings;
@@ -71,10 +73,12 @@ public final class Committer {
             Topics topics,
             CommitDraft draft,
             Map<Epoch, ? extends Participant> ranges,
+            LongConsumer onCommitLatency,
             Runnable wake,
             Runnable reportSoon,
             Runnable onFenced) {
         this.context = context;
+        this.onCommitLatency = onCommitLatency;
         this.latencies = latencies;
         this.loop = context.ports().loop();
         this.settings = context.settings();
@@ -397,7 +401,7 @@ public final class Committer {
             long latencyNanos = loop.nanos() - now;
             scheduler.onCounted(latencyNanos);
             room.onCounted(latencyNanos, context.ports().log().throttling().isPresent());
-            context.throttle().onCommit(latencyNanos);
+            onCommitLatency.accept(latencyNanos);
             latencies.waited(LatencyLog.Stage.COMMIT, latencyNanos);
             latencies.sampler().onCounted(latencyNanos);
             outputs.publisher().wasUnfencedAt(sent);

@@ -10,7 +10,7 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.store.ScatterNotes;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

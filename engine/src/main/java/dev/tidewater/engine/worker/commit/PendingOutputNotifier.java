@@ -3,7 +3,7 @@ package dev.tidewater.engine.worker.commit;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PendingOutputs;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.List;
 
 /**

@@ -9,7 +9,7 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.PendingOutputs;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

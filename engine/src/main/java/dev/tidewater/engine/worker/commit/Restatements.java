@@ -2,7 +2,7 @@ package dev.tidewater.engine.worker.commit;
 
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;

@@ -25,7 +25,7 @@ import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -2,10 +2,11 @@ package dev.tidewater.engine.worker.metrics;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.TermCounters;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class LatencyLog {
     }
 
     private final TermContext termContext;
+    private final LongSupplier transferBytesPerSecond;
     private final Loop loop;
     private final Sampler sampler;
     private final long[] longestNanos = new long[Stage.values().length];
@@ -40,8 +42,9 @@ public final class LatencyLog {
     private long missesAtStart;
     private long stoppingMissesAtStart;
 
-    public LatencyLog(TermContext termContext) {
+    public LatencyLog(TermContext termContext, LongSupplier transferBytesPerSecond) {
         this.termContext = termContext;
+        this.transferBytesPerSecond = transferBytesPerSecond;
         this.loop = termContext.ports().loop();
         this.sampler = new Sampler(loop, termContext.counters(), termContext.features());
         this.startNanos = loop.nanos();
@@ -68,7 +71,7 @@ public final class LatencyLog {
                     counters.misses - missesAtStart,
                     counters.stoppingMisses - stoppingMissesAtStart,
                     termContext.memory().usedBytes() >> 20,
-                    termContext.throttle().recentBytesPerSecond() >> 20,
+                    transferBytesPerSecond.getAsLong() >> 20,
                     Arrays.stream(Stage.values()).map(this::describe).collect(Collectors.joining(", ")));
         }
         Arrays.fill(longestNanos, 0);

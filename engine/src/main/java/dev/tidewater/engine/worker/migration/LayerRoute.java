@@ -37,12 +37,12 @@ final class LayerRoute {
 
     /** @param isUrgent whether most of the range's events wait for this layer */
     LayerRoute(
-            TermContext termContext,
+            MigrationContext context,
             PreviousOwners sources,
             SstView layer,
             BooleanSupplier isStoreOnly,
             BooleanSupplier isUrgent) {
-        this.throttle = termContext.throttle();
+        this.throttle = context.throttle();
         this.relief = throttle.relief();
         this.sources = sources;
         this.layer = layer;

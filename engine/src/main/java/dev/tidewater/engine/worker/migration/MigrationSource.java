@@ -34,29 +34,29 @@ public final class MigrationSource {
 
     private static final int LARGEST_PIECE_BYTES = 16 << 20;
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final Function<Epoch, Optional<RangeState>> closedEpochs;
     private long sendingFromMemoryUntilNanos = Long.MIN_VALUE;
 
     /** @param closedEpochs finds an epoch only once its release counts, so that nothing uncommitted leaves */
-    public MigrationSource(TermContext termContext, Function<Epoch, Optional<RangeState>> closedEpochs) {
-        this.termContext = termContext;
+    public MigrationSource(MigrationContext context, Function<Epoch, Optional<RangeState>> closedEpochs) {
+        this.context = context;
         this.closedEpochs = closedEpochs;
     }
 
     /** Whether a new owner has lately asked for recent changes or a working set. That set's read-ahead comes at leisure, and does not count. */
     public boolean isSendingFromMemory() {
-        return termContext.ports().loop().nanos() < sendingFromMemoryUntilNanos;
+        return context.term().ports().loop().nanos() < sendingFromMemoryUntilNanos;
     }
 
     public void serve(Request.OfSource request, Consumer<Response> reply) {
         if (request instanceof Request.ReadSpan
                 || (request instanceof Request.ReadWorkingSet read
                         && !read.pass().equals(Optional.of(Pass.REST)))) {
-            sendingFromMemoryUntilNanos = termContext.ports().loop().nanos()
-                    + termContext.settings().failureTimeout().toNanos();
+            sendingFromMemoryUntilNanos = context.term().ports().loop().nanos()
+                    + context.term().settings().failureTimeout().toNanos();
         }
-        MigrationThrottle throttle = termContext.throttle();
+        MigrationThrottle throttle = context.throttle();
         switch (request) {
             case Request.Fetch fetch ->
                 with(
@@ -84,7 +84,7 @@ public final class MigrationSource {
     }
 
     private void givePiece(CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
-        MigrationThrottle throttle = termContext.throttle();
+        MigrationThrottle throttle = context.throttle();
         Consumer<Response> charged = reply.andThen(given -> throttle.chargeFor(rank, given));
         throttle.answer(
                 rank,
@@ -108,7 +108,7 @@ public final class MigrationSource {
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
                     Response.Pages all = new Response.Pages(List.copyOf(answers.values()));
-                    termContext.throttle().onMissesAnswered(all);
+                    context.throttle().onMissesAnswered(all);
                     reply.accept(all);
                 }
             });
@@ -143,7 +143,7 @@ public final class MigrationSource {
         long bytes = 0;
         for (RangeManifest.Change change : state.lineage().recent()) {
             if (change.commit() >= read.fromCommit()) {
-                if (bytes >= termContext.settings().transferChunkBytes()) {
+                if (bytes >= context.term().settings().transferChunkBytes()) {
                     return new Response.Sections(sections, change.commit());
                 }
                 sections.add(Groups.within(read.span().slice(), change.groups()));
@@ -159,7 +159,7 @@ public final class MigrationSource {
                 .exportWorkingSet(
                         read.slice(),
                         Math.max(0, read.position()),
-                        termContext.settings().transferChunkBytes(),
+                        context.term().settings().transferChunkBytes(),
                         hash -> state.ancestry().isStillAsInAny(read.held(), hash) ? 0 : WORKING_SET_BYTES_PER_KEY,
                         partOf(read),
                         keys);
@@ -176,16 +176,16 @@ public final class MigrationSource {
         return read.position() >= 0
                 && read.length() >= 0
                 && read.length() <= LARGEST_PIECE_BYTES
-                && termContext.localFiles().files().isLocal(read.layer());
+                && context.term().localFiles().files().isLocal(read.layer());
     }
 
     private boolean isBusy() {
-        return termContext.features().has(Feature.BUSY_SOURCES)
-                && termContext.throttle().isBusy();
+        return context.term().features().has(Feature.BUSY_SOURCES)
+                && context.throttle().isBusy();
     }
 
     private void readRun(Request.ReadRun read, Consumer<Response> reply) {
-        Ports ports = termContext.ports();
+        Ports ports = context.term().ports();
         ports.tasks()
                 .submit(
                         Tasks.Kind.UPKEEP,
@@ -194,7 +194,7 @@ public final class MigrationSource {
                                 switch (result) {
                                     case Result.Ok<byte[]>(byte[] bytes) ->
                                         new Response.Bytes(
-                                                bytes, termContext.throttle().leavesInMillis(), isBusy());
+                                                bytes, context.throttle().leavesInMillis(), isBusy());
                                     case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
                                 }));
     }

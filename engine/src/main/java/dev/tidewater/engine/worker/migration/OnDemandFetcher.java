@@ -34,7 +34,7 @@ final class OnDemandFetcher {
         long expectedBytes;
     }
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final Loop loop;
     private final PreviousOwners sources;
     private final IntFunction<Optional<Source>> sourceOfHash;
@@ -48,17 +48,17 @@ final class OnDemandFetcher {
     private long nextSendNanos;
     private boolean isSendDue;
 
-    OnDemandFetcher(TermContext termContext, PreviousOwners sources, IntFunction<Optional<Source>> sourceOfHash) {
-        this.termContext = termContext;
-        this.loop = termContext.ports().loop();
+    OnDemandFetcher(MigrationContext context, PreviousOwners sources, IntFunction<Optional<Source>> sourceOfHash) {
+        this.context = context;
+        this.loop = context.term().ports().loop();
         this.sources = sources;
         this.sourceOfHash = sourceOfHash;
-        this.hedges = new HedgedReads(loop, termContext.ports().witness(), unsent);
+        this.hedges = new HedgedReads(loop, context.term().ports().witness(), unsent);
         this.nextSendNanos = loop.nanos();
     }
 
     void fetch(RemoteMiss miss) {
-        termContext.counters().firstTouchFetches++;
+        context.term().counters().firstTouchFetches++;
         miss.sinceNanos = loop.nanos();
         enqueue(miss);
     }
@@ -136,7 +136,7 @@ final class OnDemandFetcher {
             if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
                 onAnswered(source, batch, answer.get(), loop.nanos() - sentNanos);
             } else {
-                termContext.ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
+                context.term().ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
                 sources.avoid(source);
                 misses.forEach(unsent::add);
             }
@@ -150,7 +150,7 @@ final class OnDemandFetcher {
         window.onAnswered(batch.expectedBytes, tookNanos);
         long waitedNanos = loop.nanos() - batch.misses.getLast().sinceNanos;
         boolean wasQueued = window.showsAQueue(waitedNanos);
-        MigrationThrottle throttle = termContext.throttle();
+        MigrationThrottle throttle = context.throttle();
         throttle.relief().onFetched(source.address(), wasQueued);
         boolean sendsFiles = !(throttle.maySpareSources() && throttle.relief().isSpared(source.address()));
         throttle.onFetched(answer, wasQueued && sendsFiles);

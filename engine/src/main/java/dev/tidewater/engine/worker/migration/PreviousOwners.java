@@ -31,7 +31,7 @@ final class PreviousOwners {
 
     private static final Duration BETWEEN_PINGS = Duration.ofMillis(100);
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final Set<Epoch> predecessors;
     private final Map<Epoch, Long> avoidedUntilNanos = new HashMap<>();
     private final Set<Epoch> doubted = new HashSet<>();
@@ -40,9 +40,9 @@ final class PreviousOwners {
     private List<Source> sources;
     private boolean closed;
 
-    PreviousOwners(TermContext termContext, Grant grant, Runnable onRecovery) {
+    PreviousOwners(MigrationContext context, Grant grant, Runnable onRecovery) {
         this.onRecovery = onRecovery;
-        this.termContext = termContext;
+        this.context = context;
         this.predecessors =
                 grant.predecessors().stream().map(Grant.Predecessor::epoch).collect(Collectors.toSet());
         this.sources = grant.sources();
@@ -68,7 +68,7 @@ final class PreviousOwners {
     private boolean isUsable(Source source) {
         Long avoidedUntil = avoidedUntilNanos.get(source.epoch());
         return !doubted.contains(source.epoch())
-                && (avoidedUntil == null || termContext.ports().loop().nanos() >= avoidedUntil);
+                && (avoidedUntil == null || context.term().ports().loop().nanos() >= avoidedUntil);
     }
 
     /** Only the epochs just before this one have the very state that it started from. */
@@ -102,12 +102,13 @@ final class PreviousOwners {
             LOG.info("{} cannot serve {}, so the journal and the store stand in", source.address(), source.range());
             avoidedUntilNanos.put(
                     source.epoch(),
-                    nanosAfter(termContext.settings().failureTimeout().multipliedBy(2)));
+                    nanosAfter(context.term().settings().failureTimeout().multipliedBy(2)));
         }
     }
 
     private void doubt(Source source) {
-        if (termContext.ports().loop().nanos() < onProbationUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE)) {
+        if (context.term().ports().loop().nanos()
+                < onProbationUntilNanos.getOrDefault(source.epoch(), Long.MIN_VALUE)) {
             // Its pings prove nothing: it may be its disk that hangs, or the other lane.
             avoid(source);
         }
@@ -118,21 +119,24 @@ final class PreviousOwners {
                     source.range());
             pingLater(source);
         }
-        termContext.ports().loop().schedule(0, () -> termContext.exchange().giveUpOn(source.address()));
+        context.term()
+                .ports()
+                .loop()
+                .schedule(0, () -> context.term().exchange().giveUpOn(source.address()));
     }
 
     private void pingLater(Source source) {
-        termContext.ports().loop().schedule(BETWEEN_PINGS, () -> {
+        context.term().ports().loop().schedule(BETWEEN_PINGS, () -> {
             if (closed || !sources.contains(source)) {
                 doubted.remove(source.epoch());
                 return;
             }
-            Request.Greet ping = new Request.Greet(termContext.exchange().address());
-            termContext
+            Request.Greet ping = new Request.Greet(context.term().exchange().address());
+            context.term()
                     .exchange()
                     .call(
                             source.address(),
-                            termContext.instance(),
+                            context.term().instance(),
                             ping,
                             Response.Ready.class,
                             urgentTimeout(),
@@ -148,18 +152,19 @@ final class PreviousOwners {
     private void onPingAnswered(Source source) {
         doubted.remove(source.epoch());
         onProbationUntilNanos.put(
-                source.epoch(), nanosAfter(bulkTimeout(termContext.settings()).multipliedBy(2)));
+                source.epoch(),
+                nanosAfter(bulkTimeout(context.term().settings()).multipliedBy(2)));
         if (!closed) {
             onRecovery.run();
         }
     }
 
     private long nanosAfter(Duration time) {
-        return termContext.ports().loop().nanos() + time.toNanos();
+        return context.term().ports().loop().nanos() + time.toNanos();
     }
 
     private Duration urgentTimeout() {
-        return termContext.settings().failureTimeout().dividedBy(2);
+        return context.term().settings().failureTimeout().dividedBy(2);
     }
 
     /**
@@ -176,7 +181,7 @@ final class PreviousOwners {
             BooleanSupplier isWanted,
             Runnable onUnwanted,
             Consumer<Optional<T>> then) {
-        MigrationThrottle throttle = termContext.throttle();
+        MigrationThrottle throttle = context.throttle();
         Consumer<Optional<T>> charge = piece -> piece.ifPresent(it -> throttle.chargeFor(rank, it));
         throttle.ask(() -> rank, MigrationThrottle.UNKNOWN_BYTES, ended -> {
             if (isWanted.getAsBoolean()) {
@@ -200,7 +205,7 @@ final class PreviousOwners {
             then.accept(Optional.empty());
             return;
         }
-        ask(source, request, answer, bulkTimeout(termContext.settings()), ended, then);
+        ask(source, request, answer, bulkTimeout(context.term().settings()), ended, then);
     }
 
     <T extends Response> void askUrgently(
@@ -215,20 +220,22 @@ final class PreviousOwners {
             Duration timeout,
             Runnable ended,
             Consumer<Optional<T>> then) {
-        termContext.exchange().call(source.address(), termContext.instance(), request, answer, timeout, result -> {
-            ended.run();
-            if (closed) {
-                return;
-            }
-            switch (result) {
-                case Result.Ok<T>(T response) -> then.accept(Optional.of(response));
-                case Result.Failed<T> failed -> {
-                    if (failed.fault() == Result.Fault.UNAVAILABLE) {
-                        doubt(source);
+        context.term()
+                .exchange()
+                .call(source.address(), context.term().instance(), request, answer, timeout, result -> {
+                    ended.run();
+                    if (closed) {
+                        return;
                     }
-                    then.accept(Optional.empty());
-                }
-            }
-        });
+                    switch (result) {
+                        case Result.Ok<T>(T response) -> then.accept(Optional.of(response));
+                        case Result.Failed<T> failed -> {
+                            if (failed.fault() == Result.Fault.UNAVAILABLE) {
+                                doubt(source);
+                            }
+                            then.accept(Optional.empty());
+                        }
+                    }
+                });
     }
 }

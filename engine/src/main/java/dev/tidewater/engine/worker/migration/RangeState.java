@@ -48,11 +48,11 @@ public final class RangeState {
         @Override
         public boolean isSurelyAbsent(byte[] key, byte[] name) {
             return lineage.isReadable()
-                    && termContext.localFiles().files().isSurelyAbsent(lineage.readableState(), key, name);
+                    && context.term().localFiles().files().isSurelyAbsent(lineage.readableState(), key, name);
         }
     }
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final RangeManifest lineage;
     private final RangeCache cache;
     private final Prefetches prefetches;
@@ -80,7 +80,7 @@ public final class RangeState {
 
     /** @param frozenCopies finds this term's closed epochs */
     public RangeState(
-            TermContext termContext,
+            MigrationContext context,
             Checkpoint start,
             Grant grant,
             List<Checkpoint> closings,
@@ -88,19 +88,20 @@ public final class RangeState {
             Function<Epoch, Optional<RangeState>> frozenCopies,
             Runnable onLineageChanged) {
         this.ancestry = new Ancestry(grant, closings);
-        this.termContext = termContext;
-        this.lineage = new RangeManifest(start, termContext.admission(), termContext.localFiles());
-        this.cache = new RangeCache(termContext.memory(), new Misses());
+        this.context = context;
+        this.lineage = new RangeManifest(
+                start, context.term().admission(), context.term().localFiles());
+        this.cache = new RangeCache(context.term().memory(), new Misses());
         this.prefetches = new Prefetches(
                 cache,
                 hash -> local || mayHaveLocally(hash),
-                () -> termContext.throttle().takePrefetchTurn());
+                () -> context.throttle().takePrefetchTurn());
         this.upkeep = new LsmMaintenance(
-                termContext.ports(),
-                termContext.settings(),
+                context.term().ports(),
+                context.term().settings(),
                 lineage,
-                termContext.localFiles(),
-                termContext.counters(),
+                context.term().localFiles(),
+                context.term().counters(),
                 new LsmMaintenance.Listener() {
                     @Override
                     public void onSnapshot(long throughCommit) {
@@ -113,20 +114,20 @@ public final class RangeState {
                         onLineageChanged.run();
                     }
                 });
-        this.homecoming = new LocalCacheReuse(termContext.ports(), ancestry, cache, frozenCopies);
-        this.sources = new PreviousOwners(termContext, grant, this::retryLoads);
-        this.firstTouch = new OnDemandFetcher(termContext, sources, this::sourceFor);
-        this.workingSet = new WorkingSetCopy(termContext, sources, ancestry, lineage.slice(), cache);
-        this.restore = new WorkingSetRestore(termContext, lineage, cache, workingSet);
-        this.runs = new SstCopy(termContext, sources, lineage, restore);
-        this.readBackoff = new Backoff(termContext.ports().loop());
+        this.homecoming = new LocalCacheReuse(context.term().ports(), ancestry, cache, frozenCopies);
+        this.sources = new PreviousOwners(context, grant, this::retryLoads);
+        this.firstTouch = new OnDemandFetcher(context, sources, this::sourceFor);
+        this.workingSet = new WorkingSetCopy(context, sources, ancestry, lineage.slice(), cache);
+        this.restore = new WorkingSetRestore(context, lineage, cache, workingSet);
+        this.runs = new SstCopy(context, sources, lineage, restore);
+        this.readBackoff = new Backoff(context.term().ports().loop());
         this.local = lineage.isLocal();
-        if (start.layers().stream().anyMatch(termContext.localFiles().files()::isLocal)) {
-            termContext.ports().witness().saw(CoverageMark.RUN_REUSED_BY_NAME);
+        if (start.layers().stream().anyMatch(context.term().localFiles().files()::isLocal)) {
+            context.term().ports().witness().saw(CoverageMark.RUN_REUSED_BY_NAME);
         }
         if (!start.spans().isEmpty()) {
             spanCopy = SpanCopy.start(
-                    termContext,
+                    context,
                     sources,
                     start.spans(),
                     span -> sources.usable()
@@ -243,7 +244,7 @@ public final class RangeState {
 
     /** Hears that the range's next event, which was read so long ago, is waiting for a miss. */
     public void onEventWaiting(long ageNanos) {
-        if (local || !termContext.throttle().isLateForState(ageNanos)) {
+        if (local || !context.throttle().isLateForState(ageNanos)) {
             return;
         }
         lateness.onLate(ageNanos);
@@ -278,11 +279,11 @@ public final class RangeState {
         }
         if (!local
                 && !isServed()
-                && termContext.throttle().isCheaperToCopy(termContext.runLoads().waitingForStore())) {
+                && context.throttle().isCheaperToCopy(context.term().runLoads().waitingForStore())) {
             runs.awaitAll();
         }
-        if (parkedLoads.size() + termContext.runLoads().waitingForStore() >= MANY_LOADS) {
-            termContext.throttle().hurryLostWorkingSets();
+        if (parkedLoads.size() + context.term().runLoads().waitingForStore() >= MANY_LOADS) {
+            context.throttle().hurryLostWorkingSets();
         }
         restore.startIfReady();
         retryLoads();
@@ -292,7 +293,7 @@ public final class RangeState {
             }
             runs.resume();
             prefetches.catchUp();
-            if (!termContext.throttle().isPressed()) {
+            if (!context.throttle().isPressed()) {
                 upkeep.mergeIfDue();
             }
         }
@@ -346,7 +347,7 @@ public final class RangeState {
         Consumer<List<Page>> loaded = pages -> {
             readBackoff.succeeded();
             if (!pages.isEmpty() && pages.getFirst().cells().length == 0) {
-                termContext.ports().witness().saw(CoverageMark.ABSENCE_CACHED);
+                context.term().ports().witness().saw(CoverageMark.ABSENCE_CACHED);
             }
             then.accept(pages);
         };
@@ -354,11 +355,11 @@ public final class RangeState {
         if (!local && cache.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
-            termContext.ports().witness().saw(mark);
+            context.term().ports().witness().saw(mark);
         }
         if (isRemote) {
             if (frozen) {
-                termContext.ports().witness().saw(CoverageMark.FETCH_FORWARDED);
+                context.term().ports().witness().saw(CoverageMark.FETCH_FORWARDED);
             }
             RemoteMiss.Fallback fallback =
                     (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
@@ -407,13 +408,14 @@ public final class RangeState {
 
     /** Keys land one after another as the files are copied, and a worker that is back may have had them all along. */
     private boolean mayHaveLocally(int hash) {
-        return lineage.isReadable() && termContext.localFiles().files().mayHaveLocally(lineage.readableLayers(), hash);
+        return lineage.isReadable()
+                && context.term().localFiles().files().mayHaveLocally(lineage.readableLayers(), hash);
     }
 
     /** An old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
     private boolean mayFetch(int hash) {
         if (!local && cache.hasEvictedWrites(hash)) {
-            termContext.ports().witness().saw(CoverageMark.FETCH_AVOIDED_STALE_SOURCE);
+            context.term().ports().witness().saw(CoverageMark.FETCH_AVOIDED_STALE_SOURCE);
             return false;
         }
         return !local && !closed;
@@ -439,9 +441,9 @@ public final class RangeState {
             @Nullable Runnable elsewhere) {
         List<SstView> layers = first ? lineage.readableLayers() : lineage.readableState();
         List<SstView> spilled = lineage.spilledRuns();
-        spilled.forEach(layer -> termContext.localFiles().hold(layer.run().name()));
+        spilled.forEach(layer -> context.term().localFiles().hold(layer.run().name()));
         Runnable release = () -> spilled.forEach(
-                layer -> termContext.localFiles().release(layer.run().name()));
+                layer -> context.term().localFiles().release(layer.run().name()));
         Consumer<Result<List<Page>>> onRead = result -> {
             release.run();
             switch (result) {
@@ -453,7 +455,7 @@ public final class RangeState {
                 }
             }
         };
-        termContext
+        context.term()
                 .runLoads()
                 .read(
                         layers,

@@ -42,7 +42,7 @@ final class SpanCopy {
 
     private static final Duration LOST_SPAN_INTERVAL = Duration.ofSeconds(10);
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final PreviousOwners sources;
     private final Consumer<List<LsmMaintenance.Inherited>> then;
     private final List<Span> spans;
@@ -70,30 +70,30 @@ final class SpanCopy {
     private boolean isNeeded = true;
 
     private SpanCopy(
-            TermContext termContext,
+            MigrationContext context,
             PreviousOwners sources,
             List<Span> spans,
             Function<Span, Stream<Part>> held,
             Saver saver,
             Consumer<List<LsmMaintenance.Inherited>> then) {
         this.held = held;
-        this.termContext = termContext;
+        this.context = context;
         this.sources = sources;
         this.spans = spans;
         this.saver = saver;
-        this.account = termContext.spans().open();
+        this.account = context.spans().open();
         this.piled = arePiled(spans);
         this.then = then;
     }
 
     static SpanCopy start(
-            TermContext termContext,
+            MigrationContext context,
             PreviousOwners sources,
             List<Span> spans,
             Function<Span, Stream<Part>> held,
             Saver saver,
             Consumer<List<LsmMaintenance.Inherited>> then) {
-        SpanCopy copy = new SpanCopy(termContext, sources, spans, held, saver, then);
+        SpanCopy copy = new SpanCopy(context, sources, spans, held, saver, then);
         copy.bringNext();
         return copy;
     }
@@ -106,7 +106,7 @@ final class SpanCopy {
         if (!piled || !account.isOpen()) {
             return false;
         }
-        boolean large = account.bytes() > termContext.settings().snapshotJournalBytes();
+        boolean large = account.bytes() > context.term().settings().snapshotJournalBytes();
         return replayed ? large || !complete : large && uploadsFail.getAsBoolean();
     }
 
@@ -180,13 +180,13 @@ final class SpanCopy {
 
     /** Another election can bring a lost span back. Until then this holds no memory, which other ranges may be waiting for. */
     private void lookAgainLater() {
-        termContext
+        context.term()
                 .ports()
                 .loop()
                 .schedule(
                         LOST_SPAN_INTERVAL,
                         () -> lost.ifPresent(
-                                span -> termContext.replay().read(span, _ -> beginAgain(), this::lookAgainLater)));
+                                span -> context.replay().read(span, _ -> beginAgain(), this::lookAgainLater)));
     }
 
     private void beginAgain() {
@@ -199,7 +199,7 @@ final class SpanCopy {
 
     private void bringNextOnANewAccount() {
         release();
-        account = termContext.spans().open();
+        account = context.spans().open();
         if (frozen) {
             account.freeze();
         }
@@ -219,7 +219,7 @@ final class SpanCopy {
         if (begun == spans.size()) {
             complete = true;
             then.accept(List.copyOf(arrived.values()));
-        } else if (account.bytes() <= 2 * termContext.settings().snapshotJournalBytes()) {
+        } else if (account.bytes() <= 2 * context.term().settings().snapshotJournalBytes()) {
             bringNext();
         } else {
             saver.save(List.copyOf(arrived.values()), () -> {
@@ -297,7 +297,7 @@ final class SpanCopy {
         }
 
         private void onPiece(Source source, Response.Sections piece) {
-            termContext.counters().movedBytes += bytesOf(piece.sections());
+            context.term().counters().movedBytes += bytesOf(piece.sections());
             take(new Part(piece.sections(), piece.nextCommit()));
             pull(source);
         }
@@ -321,14 +321,14 @@ final class SpanCopy {
         void replay() {
             if (!readsJournal) {
                 readsJournal = true;
-                termContext.ports().witness().saw(CoverageMark.SPAN_READ_FROM_JOURNAL);
-                termContext.counters().twinReads++;
-                termContext.replay().read(span, account, this::isAwaited, this::onReplayed, this::onGone);
+                context.term().ports().witness().saw(CoverageMark.SPAN_READ_FROM_JOURNAL);
+                context.term().counters().twinReads++;
+                context.replay().read(span, account, this::isAwaited, this::onReplayed, this::onGone);
             }
         }
 
         private void onReplayed(List<byte[]> sections) {
-            termContext.counters().movedBytes += bytesOf(sections);
+            context.term().counters().movedBytes += bytesOf(sections);
             arrive(sections);
         }
 

@@ -56,7 +56,7 @@ final class SstCopy {
     private static final int CHECKED_BYTES_PER_TASK = 16 << 20;
     private static final long AWAITED_NANOS = Duration.ofMillis(250).toNanos();
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final PreviousOwners sources;
     private final RangeManifest lineage;
     private final WorkingSetRestore restore;
@@ -73,17 +73,17 @@ final class SstCopy {
     /** As of the last {@link #resume}. */
     private long lastBytesLeft;
 
-    SstCopy(TermContext termContext, PreviousOwners sources, RangeManifest lineage, WorkingSetRestore restore) {
-        this.termContext = termContext;
+    SstCopy(MigrationContext context, PreviousOwners sources, RangeManifest lineage, WorkingSetRestore restore) {
+        this.context = context;
         this.sources = sources;
         this.lineage = lineage;
         this.restore = restore;
-        this.backoff = new Backoff(termContext.ports().loop());
+        this.backoff = new Backoff(context.term().ports().loop());
     }
 
     /** Says that events are late because their misses have far to go, which only this copy can end. */
     void hurry() {
-        awaitedUntilNanos = termContext.ports().loop().nanos() + AWAITED_NANOS;
+        awaitedUntilNanos = context.term().ports().loop().nanos() + AWAITED_NANOS;
     }
 
     /** From now on every layer that comes from the store counts as a lost working set, for which misses wait. */
@@ -141,7 +141,7 @@ final class SstCopy {
         Map<Optional<Address>, SstView> firstOfEachOwner = new LinkedHashMap<>();
         missing()
                 .filter(layer ->
-                        !termContext.localFiles().isBeingDeleted(layer.run().name()))
+                        !context.term().localFiles().isBeingDeleted(layer.run().name()))
                 .filter(layer ->
                         current.stream().noneMatch(copy -> copy.layer.run().equals(layer.run())))
                 .forEach(layer -> firstOfEachOwner.putIfAbsent(oldOwnerOf(layer), layer));
@@ -164,7 +164,7 @@ final class SstCopy {
     }
 
     private boolean isAwaited() {
-        return termContext.ports().loop().nanos() < awaitedUntilNanos;
+        return context.term().ports().loop().nanos() < awaitedUntilNanos;
     }
 
     private Stream<SstView> missing() {
@@ -179,8 +179,8 @@ final class SstCopy {
     }
 
     private boolean isMissing(SstView layer) {
-        return !termContext.localFiles().files().isLocal(layer)
-                && !termContext.localFiles().cache().isLeftOut(layer);
+        return !context.term().localFiles().files().isLocal(layer)
+                && !context.term().localFiles().cache().isLeftOut(layer);
     }
 
     /** A join makes one layer again of a run that a split had parted, but each old owner has only its own part. */
@@ -222,13 +222,13 @@ final class SstCopy {
         LayerCopy(SstView layer) {
             this.layer = layer;
             this.name = layer.run().name();
-            this.route = new LayerRoute(
-                    termContext, sources, layer, () -> copied.contains(layer), () -> restore.awaits(layer));
+            this.route =
+                    new LayerRoute(context, sources, layer, () -> copied.contains(layer), () -> restore.awaits(layer));
         }
 
         void start() {
-            termContext.localFiles().hold(name);
-            if (termContext.localFiles().mayHave(name)) {
+            context.term().localFiles().hold(name);
+            if (context.term().localFiles().mayHave(name)) {
                 fillGaps();
             } else {
                 int chunkBytes = chunkBytes();
@@ -240,7 +240,7 @@ final class SstCopy {
         private void fillGaps() {
             int chunkBytes = chunkBytes();
             inspect(
-                    () -> SstGaps.open(layer, termContext.ports().disk()::read, chunkBytes)
+                    () -> SstGaps.open(layer, context.term().ports().disk()::read, chunkBytes)
                             .map(this::advance),
                     gaps -> gaps.ifPresentOrElse(this::fill, this::copyRoot));
         }
@@ -270,7 +270,7 @@ final class SstCopy {
         }
 
         private <T> void inspect(Tasks.Task<T> task, Consumer<T> then) {
-            termContext.ports().tasks().submit(kindOfTask(), task, result -> {
+            context.term().ports().tasks().submit(kindOfTask(), task, result -> {
                 if (ended || !isWanted()) {
                     end();
                     return;
@@ -283,24 +283,24 @@ final class SstCopy {
         }
 
         private boolean isWanted() {
-            return isInLineage(layer) && !termContext.localFiles().cache().isLeftOut(layer);
+            return isInLineage(layer) && !context.term().localFiles().cache().isLeftOut(layer);
         }
 
         /** Other entries only make misses cheaper, and must not hold up the working set's threads. */
         private Tasks.Kind kindOfTask() {
             boolean isNeededByAll = layer.run().family() != ColumnFamily.ENTRIES || restore.awaits(layer);
-            return termContext.throttle().isUnpaced(rank()) && isNeededByAll ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
+            return context.throttle().isUnpaced(rank()) && isNeededByAll ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         }
 
         private int chunkBytes() {
-            return termContext.settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
+            return context.term().settings().transferChunkBytes() * (isLostWorkingSet() ? CHUNKS_PER_LARGE_PIECE : 1);
         }
 
         void end() {
             if (!ended) {
                 ended = true;
                 current.remove(this);
-                termContext.localFiles().release(name);
+                context.term().localFiles().release(name);
             }
         }
 
@@ -315,7 +315,7 @@ final class SstCopy {
         }
 
         private void attempt(Extent piece, Sequel sequel) {
-            termContext.throttle().ask(this::rank, piece.length(), answered -> {
+            context.throttle().ask(this::rank, piece.length(), answered -> {
                 // A merge can replace a layer that was damaged while the merge was reading it.
                 if (ended || !isWanted()) {
                     answered.run();
@@ -331,7 +331,7 @@ final class SstCopy {
         }
 
         boolean isWorthWaitingFor() {
-            long fewBytes = termContext.settings().snapshotJournalBytes() / 2;
+            long fewBytes = context.term().settings().snapshotJournalBytes() / 2;
             return isLostWorkingSet()
                     && (allAwaited
                             || restore.awaits(layer)
@@ -344,7 +344,7 @@ final class SstCopy {
 
         /** Events will ask for their keys' values, and for entries that were read or written lately. */
         private boolean isLostWorkingSet() {
-            long snapshotBytes = termContext.settings().snapshotJournalBytes();
+            long snapshotBytes = context.term().settings().snapshotJournalBytes();
             long mostBytes = layer.run().family() == ColumnFamily.VALUES ? 4 * snapshotBytes : snapshotBytes / 8;
             return (!route.hasHolder() && (allAwaited || layer.bytes() <= mostBytes))
                     || (route.source().isEmpty() && restore.awaits(layer));
@@ -363,9 +363,9 @@ final class SstCopy {
 
         private void fromStore(Extent piece, Sequel sequel) {
             hasReadStore = true;
-            termContext.ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
-            termContext.counters().twinReads++;
-            ObjectStore store = termContext.ports().store();
+            context.term().ports().witness().saw(CoverageMark.RUN_COPIED_FROM_STORE);
+            context.term().counters().twinReads++;
+            ObjectStore store = context.term().ports().store();
             SstVerifier.Copy stored = isLostWorkingSet() ? store::read : store::readInBulk;
             boolean standsIn = route.hasHolder();
             write(piece, sequel, () -> stored.read(name, piece.position(), piece.length()), why -> {
@@ -385,28 +385,28 @@ final class SstCopy {
             Tasks.Task<CopyPlan> task = () -> {
                 byte[] bytes = content.run();
                 CopyPlan more = sequel.of(bytes);
-                termContext.localFiles().write(name, piece.position(), bytes);
+                context.term().localFiles().write(name, piece.position(), bytes);
                 return more;
             };
-            termContext.localFiles().hold(name);
-            termContext.ports().tasks().submit(kindOfTask(), task, result -> {
+            context.term().localFiles().hold(name);
+            context.term().ports().tasks().submit(kindOfTask(), task, result -> {
                 switch (result) {
                     case Result.Ok<CopyPlan>(CopyPlan more) -> written(piece, more);
                     case Result.Failed<CopyPlan> failed -> onFailure.accept(failed.detail());
                 }
-                termContext.localFiles().release(name);
+                context.term().localFiles().release(name);
             });
         }
 
         private void written(Extent piece, CopyPlan more) {
-            if (ended || termContext.localFiles().cache().isLeftOut(layer)) {
+            if (ended || context.term().localFiles().cache().isLeftOut(layer)) {
                 end();
                 return;
             }
             backoff.succeeded();
             inFlight--;
             copiedBytes += piece.length();
-            termContext.counters().movedBytes += piece.length();
+            context.term().counters().movedBytes += piece.length();
             toCopy.addAll(more.pieces());
             if (more.pieces().isEmpty()) {
                 prefix.onWritten(piece).ifPresent(this::markLocal);
@@ -438,7 +438,7 @@ final class SstCopy {
             long most = isLostWorkingSet()
                     ? chunkBytes()
                     : Math.min(
-                            termContext.throttle().recentBytesPerSecond() / REQUESTS_PER_SECOND,
+                            context.throttle().recentBytesPerSecond() / REQUESTS_PER_SECOND,
                             (long) MAX_CHUNKS_PER_REQUEST * chunkBytes());
             Extent piece = toCopy.removeFirst();
             while (!toCopy.isEmpty()
@@ -451,7 +451,7 @@ final class SstCopy {
         }
 
         private void markLocal(Slice served) {
-            termContext.localFiles().files().markLocal(new SstView(layer.run(), served));
+            context.term().localFiles().files().markLocal(new SstView(layer.run(), served));
         }
 
         private void finish() {
@@ -459,7 +459,7 @@ final class SstCopy {
             copied.removeIf(part -> !isInLineage(part));
             copied.add(layer);
             if (hasReadStore) {
-                termContext.localFiles().downloads().onDownloaded(layer);
+                context.term().localFiles().downloads().onDownloaded(layer);
             }
             end();
             restore.startIfReady();

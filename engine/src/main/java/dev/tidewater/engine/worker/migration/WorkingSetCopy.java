@@ -34,7 +34,7 @@ final class WorkingSetCopy {
 
     private record PassOf(Epoch source, Pass pass) {}
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final PreviousOwners sources;
     private final Ancestry ancestry;
     private final Slice slice;
@@ -50,8 +50,8 @@ final class WorkingSetCopy {
     private boolean isOverdue;
     private boolean lacksKeys;
 
-    WorkingSetCopy(TermContext termContext, PreviousOwners sources, Ancestry ancestry, Slice slice, RangeCache cache) {
-        this.termContext = termContext;
+    WorkingSetCopy(MigrationContext context, PreviousOwners sources, Ancestry ancestry, Slice slice, RangeCache cache) {
+        this.context = context;
         this.sources = sources;
         this.ancestry = ancestry;
         this.slice = slice;
@@ -86,8 +86,8 @@ final class WorkingSetCopy {
     void hedge() {
         if (!hasBriefs()) {
             isOverdue = true;
-            termContext.throttle().hurryLostWorkingSets();
-            sources.usable().forEach(source -> termContext.throttle().relief().spare(source.address()));
+            context.throttle().hurryLostWorkingSets();
+            sources.usable().forEach(source -> context.throttle().relief().spare(source.address()));
         }
     }
 
@@ -148,7 +148,7 @@ final class WorkingSetCopy {
 
     /** The epochs here whose caches lack nothing that an earlier owner has. */
     private List<Epoch> wholeCachesBefore(Source source) {
-        if (!termContext.features().has(Feature.WRITTEN_KEYS)) {
+        if (!context.term().features().has(Feature.WRITTEN_KEYS)) {
             return List.of();
         }
         return sources.usable()
@@ -162,7 +162,7 @@ final class WorkingSetCopy {
     }
 
     private void pull(Source source, int position) {
-        if (stopped || !termContext.memory().canEvictForMore()) {
+        if (stopped || !context.term().memory().canEvictForMore()) {
             onSourceDone();
             return;
         }
@@ -212,9 +212,9 @@ final class WorkingSetCopy {
     }
 
     private void take(Source source, PackedKey key) {
-        termContext.counters().movedBytes += key.pages().length;
+        context.term().counters().movedBytes += key.pages().length;
         if (!ancestry.isUnchangedSince(source.epoch(), Keys.hash(key.key()))) {
-            termContext.ports().witness().saw(CoverageMark.STALE_WORKING_SET_KEY_REFUSED);
+            context.term().ports().witness().saw(CoverageMark.STALE_WORKING_SET_KEY_REFUSED);
         } else if (pass == Pass.BRIEFS) {
             cache.inherit(key);
         } else {

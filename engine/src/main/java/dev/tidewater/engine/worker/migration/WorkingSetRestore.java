@@ -30,14 +30,14 @@ final class WorkingSetRestore {
         ENDED
     }
 
-    private final TermContext termContext;
+    private final MigrationContext context;
     private final RangeManifest lineage;
     private final RangeCache cache;
     private final WorkingSetCopy copy;
     private Phase phase = Phase.WAITING;
 
-    WorkingSetRestore(TermContext termContext, RangeManifest lineage, RangeCache cache, WorkingSetCopy copy) {
-        this.termContext = termContext;
+    WorkingSetRestore(MigrationContext context, RangeManifest lineage, RangeCache cache, WorkingSetCopy copy) {
+        this.context = context;
         this.lineage = lineage;
         this.cache = cache;
         this.copy = copy;
@@ -60,7 +60,7 @@ final class WorkingSetRestore {
         long savedBytes = lineage.layers(ColumnFamily.WORKING_SET).stream()
                 .mapToLong(SstView::bytes)
                 .sum();
-        long maxBytes = MAX_READ_FACTOR * savedBytes + termContext.settings().snapshotJournalBytes();
+        long maxBytes = MAX_READ_FACTOR * savedBytes + context.term().settings().snapshotJournalBytes();
         return layers.stream().mapToLong(SstView::bytes).sum() <= maxBytes ? layers : List.of();
     }
 
@@ -68,12 +68,12 @@ final class WorkingSetRestore {
         List<SstView> layers = awaitedLayers();
         if (!layers.isEmpty()
                 && lineage.isReadable()
-                && layers.stream().allMatch(termContext.localFiles()::isInPlace)) {
+                && layers.stream().allMatch(context.term().localFiles()::isInPlace)) {
             phase = Phase.SCANNING;
             LOG.info(
                     "A range fills its cache from its saved working set, reading {} KiB", SstViews.bytes(layers) >> 10);
-            layers.forEach(layer -> termContext.localFiles().hold(layer.run().name()));
-            readNext(termContext.localFiles().files().scanWorkingSet(layers), layers);
+            layers.forEach(layer -> context.term().localFiles().hold(layer.run().name()));
+            readNext(context.term().localFiles().files().scanWorkingSet(layers), layers);
         }
     }
 
@@ -82,19 +82,19 @@ final class WorkingSetRestore {
     }
 
     private void readNext(WorkingSetScan scan, List<SstView> layers) {
-        int bytes = termContext.settings().transferChunkBytes();
-        termContext.ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
+        int bytes = context.term().settings().transferChunkBytes();
+        context.term().ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
             if (result instanceof Result.Ok<List<PackedKey>>(List<PackedKey> keys)
                     && !keys.isEmpty()
                     && isScanning()
-                    && termContext.memory().canEvictForMore()) {
-                termContext.ports().witness().saw(CoverageMark.WORKING_SET_RESTORED);
+                    && context.term().memory().canEvictForMore()) {
+                context.term().ports().witness().saw(CoverageMark.WORKING_SET_RESTORED);
                 readNext(scan, layers);
                 keys.forEach(cache::inherit);
             } else {
                 stop();
                 layers.forEach(
-                        layer -> termContext.localFiles().release(layer.run().name()));
+                        layer -> context.term().localFiles().release(layer.run().name()));
             }
         });
     }

@@ -6,11 +6,11 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
-import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.cache.RangeCache;
@@ -20,6 +20,8 @@ import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
+import dev.tidewater.engine.worker.order.StartedCalls;
+import dev.tidewater.engine.worker.order.TableGate;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
 import java.util.ArrayDeque;
@@ -41,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * that can still become stale makes no request, and is shown state only in a {@link Rehearsal}. Until that is possible it only
  * <em>peeks</em>: it is run up to its first read, to load that page.
  */
-final class CallWindow {
+final class CallWindow implements StartedCalls {
     private static final int MAX_PENDING_TIMERS = 512;
     private static final int EVENTS_PER_SEARCH = 16;
 
@@ -54,7 +56,7 @@ final class CallWindow {
     private final @Nullable RangeTimers timers;
     private final @Nullable TimerForesight foresight;
     private final RangeKeys keys;
-    private final @Nullable BroadcastGate broadcasts;
+    private final TableGate tables;
     private final @Nullable RangeLookups lookups;
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
@@ -85,10 +87,10 @@ final class CallWindow {
             @Nullable RangeTimers timers,
             RangeKeys keys,
             UndeclaredStates.OfRange undeclared,
-            @Nullable BroadcastGate broadcasts,
+            TableGate tables,
             @Nullable RangeLookups lookups) {
         this.lookups = lookups;
-        this.broadcasts = broadcasts;
+        this.tables = tables;
         this.undeclared = undeclared;
         this.partition = input.range().partition();
         this.running = taskContext.running();
@@ -114,9 +116,12 @@ final class CallWindow {
         this.spare = borrowCall();
     }
 
-    /** What the head waits for, if it does. */
-    Outcome.@Nullable Waits awaited() {
-        return head != null && head.phase == Phase.WAITING ? (Outcome.Waits) head.outcome : null;
+    @Override
+    public @Nullable Wait headWaitsFor() {
+        if (head == null || head.phase != Phase.WAITING) {
+            return null;
+        }
+        return head.outcome instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE;
     }
 
     /** The head, if it has been going from one wait to the next for longer than a call should take. */
@@ -131,13 +136,13 @@ final class CallWindow {
         return head.call.placeOfManyWaits().map(place -> new LoopingCall(site, place));
     }
 
-    /** Event-time timers up to this go before the next event. */
-    long watermark() {
+    @Override
+    public long watermark() {
         return calls.watermark();
     }
 
-    /** Processing-time timers up to this go before the next event. */
-    long nowMillis(long wallMillis) {
+    @Override
+    public long nowMillis(long wallMillis) {
         return calls.nowMillis(wallMillis);
     }
 
@@ -242,7 +247,7 @@ final class CallWindow {
 
     /** Uses the head's wait. Returns whether it stopped for want of time. */
     boolean runAhead(long deadlineNanos) {
-        if (awaited() == null) {
+        if (headWaitsFor() == null) {
             return false;
         }
         searchTimersIfDue();
@@ -368,7 +373,7 @@ final class CallWindow {
         long before = calls.lastEventRank();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
             long wallMillis = timers == null ? 0 : timers.nowMillis();
-            input.lookAhead(this::isAdmitted, (batch, index, rank, watermark, awaitsJudgement) -> {
+            input.lookAhead(tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
                 if (rank > before && calls.lastEventRank() == before) {
                     warmFrom(batch, index);
                 }
@@ -395,10 +400,6 @@ final class CallWindow {
         int count = Math.min(nextHashes.length, batch.hashes().length - index);
         System.arraycopy(batch.hashes(), index, nextHashes, 0, count);
         cache.warm(nextHashes, count);
-    }
-
-    private boolean isAdmitted(InputBatch batch) {
-        return broadcasts == null || broadcasts.admitsEvent(batch.readNanos());
     }
 
     /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */

@@ -30,6 +30,7 @@ import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.order.RangePosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -184,7 +185,9 @@ public final class RangeTask implements Participant {
         return switch (phase) {
             case WAITING -> nowNanos - grantedNanos;
             case OPEN ->
-                Math.max(processor().oldestEventNanos(nowNanos), processor().unreadNanos(nowNanos));
+                Math.max(
+                        processor().reporter().oldestEventNanos(nowNanos),
+                        processor().reporter().unreadNanos(nowNanos));
             case RELEASING, RELEASED, CLOSED -> 0;
         };
     }
@@ -193,7 +196,7 @@ public final class RangeTask implements Participant {
     public Optional<Wait> waitsFor() {
         return phase == Phase.WAITING
                 ? Optional.of(Wait.PREDECESSOR)
-                : whileOpen().flatMap(RangeProcessor::waitsFor);
+                : whileOpen().flatMap(open -> open.reporter().waitsFor());
     }
 
     public void tick() {
@@ -211,7 +214,7 @@ public final class RangeTask implements Participant {
     @Override
     public Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
         return phase == Phase.OPEN || phase == Phase.RELEASING
-                ? processor().seal(commit, seekOffset)
+                ? processor().checkpoints().seal(commit, seekOffset)
                 : Optional.empty();
     }
 
@@ -277,10 +280,10 @@ public final class RangeTask implements Participant {
         return phase == Phase.OPEN ? Optional.of(processor()) : Optional.empty();
     }
 
-    /** See {@link RangeProcessor#storedCheckpoint}. */
+    /** See {@link RangeCheckpoints#stored}. */
     public Optional<Checkpoint> storedCheckpoint() {
         return whileOpen()
-                .flatMap(RangeProcessor::storedCheckpoint)
+                .flatMap(open -> open.checkpoints().stored())
                 .map(stored -> stored.withRequestMillis(requestMillis()));
     }
 
@@ -318,7 +321,7 @@ public final class RangeTask implements Participant {
     public Optional<RangeStatus> status() {
         return switch (phase) {
             case WAITING -> Optional.of(RangeStatus.waiting(grant.range(), grant.epoch()));
-            case OPEN -> Optional.of(processor().status());
+            case OPEN -> Optional.of(processor().reporter().status());
             case RELEASING, RELEASED, CLOSED -> Optional.empty();
         };
     }
@@ -327,8 +330,8 @@ public final class RangeTask implements Participant {
     public Stream<UnreadTime> unreadTimes() {
         return inquiries()
                 .filter(call -> sources.stream()
-                        .noneMatch(source ->
-                                source.hasUsedTimeOf(call.site(), processor().checkpoint())))
+                        .noneMatch(source -> source.hasUsedTimeOf(
+                                call.site(), processor().checkpoints().latest())))
                 .map(call -> new UnreadTime(epoch(), call.inquiry()));
     }
 
@@ -387,7 +390,10 @@ public final class RangeTask implements Participant {
 
     private Checkpoint checkpoint() {
         boolean isReleased = phase == Phase.RELEASED || phase == Phase.CLOSED;
-        return processor().checkpoint().withRequestMillis(isReleased ? closingRequestMillis : requestMillis());
+        return processor()
+                .checkpoints()
+                .latest()
+                .withRequestMillis(isReleased ? closingRequestMillis : requestMillis());
     }
 
     private long requestMillis() {
@@ -419,14 +425,14 @@ public final class RangeTask implements Participant {
         RangeLookups lookups = taskContext.stages().newLookups(start, progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
-                taskContext.termContext(),
+                taskContext.migration(),
                 start,
                 grant,
                 closings,
                 handed,
                 frozenCopies,
                 taskContext.committer()::restateSoon);
-        processor = new RangeProcessor(taskContext, start, input, all, state, progress, lookups);
+        processor = new RangeProcessor(taskContext, start, new RangePosition(input, all), state, progress, lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.

@@ -16,6 +16,7 @@ import dev.tidewater.engine.worker.commit.ChangedCells;
 import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinTimer;
+import dev.tidewater.engine.worker.order.TimerSchedule;
 import dev.tidewater.engine.worker.timers.TimerQueue;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A join's stage has only the timers of the join. There the table's progress takes the place of the time of day, and those in event
  * time only hold back the watermark.
  */
-final class RangeTimers {
+final class RangeTimers implements TimerSchedule {
     private static final byte[] EMPTY = {};
     private static final long NEAR_MILLIS = 5_000;
 
@@ -59,13 +60,18 @@ final class RangeTimers {
         }
     }
 
-    /** Timers in processing time are due up to this. */
-    long nowMillis() {
+    @Override
+    public boolean followsTable() {
+        return join != null;
+    }
+
+    @Override
+    public long nowMillis() {
         return join == null ? clock.nowMillis() : join.timerLimitMillis();
     }
 
-    /** The next in processing time, due or not, unless that is still to be loaded. */
-    Optional<Timer> peek() {
+    @Override
+    public Optional<Timer> peek() {
         return processingTime.firstDue(Long.MAX_VALUE - 1).map(KeyedTimer::timer);
     }
 
@@ -82,13 +88,13 @@ final class RangeTimers {
         return join != null && isSweep && !join.holdsEvents() ? Holding.NONE : Holding.SOME;
     }
 
-    /** While this is so, no event may be applied. */
-    boolean mayBeDue(long watermark, long nowMillis) {
+    @Override
+    public boolean mayBeDue(long watermark, long nowMillis) {
         return isPending(watermark) || processingTime.earliestMillis() <= nowMillis;
     }
 
-    /** Empty if it has turned out that none is due, or if that is not known until a load has ended. */
-    Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
+    @Override
+    public Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
         Optional<KeyedTimer> due = join == null ? eventTime.firstDue(watermark) : Optional.empty();
         if (due.isPresent()) {
             return due;

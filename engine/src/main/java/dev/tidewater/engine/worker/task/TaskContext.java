@@ -7,7 +7,8 @@ import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
-import dev.tidewater.engine.worker.migration.TermContext;
+import dev.tidewater.engine.worker.migration.MigrationContext;
+import dev.tidewater.engine.worker.term.TermContext;
 
 /**
  * What the ranges of one term process with.
@@ -17,6 +18,7 @@ import dev.tidewater.engine.worker.migration.TermContext;
  */
 public record TaskContext(
         TermContext termContext,
+        MigrationContext migration,
         Stages stages,
         ServiceRequests services,
         LatencyLog latencyLog,

@@ -31,6 +31,7 @@ import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -51,13 +52,14 @@ class SpanBudgetTest implements Tasks, Network {
     private final MemoryLog log = new MemoryLog(loop, 8, _ -> true);
     private final Ports ports =
             new Ports(loop, withASilentPartition(log), this, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final TermContext termContext = TermContext.open(
-            ports,
-            Settings.DEFAULTS,
-            TOPICS,
-            new JobTopology("job", List.of(), List.of()),
-            new Admission(new Term(9), 0, null, 0, 0, 0, TopicId.UNKNOWN),
-            new RpcEndpoint(loop, this, ports.random()));
+    private final MigrationContext context = MigrationContext.open(
+            TermContext.open(
+                    ports,
+                    Settings.DEFAULTS,
+                    new JobTopology("job", List.of(), List.of()),
+                    new Admission(new Term(9), 0, null, 0, 0, 0, TopicId.UNKNOWN),
+                    new RpcEndpoint(loop, this, ports.random())),
+            TOPICS);
 
     @Test
     void anEpochWhoseSpanHasBeenTrimmedHoldsUpNoOtherRange() {
@@ -126,7 +128,7 @@ class SpanBudgetTest implements Tasks, Network {
         Range range = Range.whole(number);
         Grant grant = new Grant(epoch, range, List.of(), -1, List.of(), List.of(), false);
         RangeState state = new RangeState(
-                termContext,
+                context,
                 Checkpoint.empty(epoch, range, 0).withLineage(List.of(), List.of(spans)),
                 grant,
                 List.of(),

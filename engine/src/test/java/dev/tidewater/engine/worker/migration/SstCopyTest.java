@@ -38,6 +38,7 @@ import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.ByteWriter;
 import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.term.TermContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -68,6 +69,7 @@ class SstCopyTest implements Tasks, Network {
     private final MemoryStore store = new MemoryStore();
     private Listener listener;
     private TermContext termContext;
+    private MigrationContext migration;
     private RangeManifest lineage;
     private long landedAt;
     private int failedTasks;
@@ -247,10 +249,10 @@ class SstCopyTest implements Tasks, Network {
         byte[] entry = new ByteWriter(16).write(NAME).write(KEY).toArray();
         SstCopy copy = copyOf(new SstView(runOfOneCell(ColumnFamily.ENTRIES, entry), Slice.ALL), 0);
         copy.resume();
-        termContext.throttle().tick(100 << 20, 0);
+        migration.throttle().tick(100 << 20, 0);
         assertThat(copy.isAboutToHaveWorkingSet()).isFalse();
-        assertThat(termContext.throttle().isCheaperToCopy(20)).isFalse();
-        assertThat(termContext.throttle().isCheaperToCopy(200)).isTrue();
+        assertThat(migration.throttle().isCheaperToCopy(20)).isFalse();
+        assertThat(migration.throttle().isCheaperToCopy(200)).isTrue();
 
         copy.awaitAll();
         assertThat(copy.isAboutToHaveWorkingSet()).isTrue();
@@ -348,10 +350,10 @@ class SstCopyTest implements Tasks, Network {
         termContext = TermContext.open(
                 ports,
                 Settings.DEFAULTS,
-                new Topics("job"),
                 new JobTopology("job", List.of(), List.of()),
                 admission,
                 new RpcEndpoint(loop, this, ports.random()));
+        migration = MigrationContext.open(termContext, new Topics("job"));
         List<Grant.Source> earlier = new ArrayList<>();
         List<Grant.Predecessor> predecessors = new ArrayList<>();
         for (Slice slice : earlierSlices) {
@@ -362,15 +364,15 @@ class SstCopyTest implements Tasks, Network {
             predecessors.add(new Grant.Predecessor(epoch, Optional.empty()));
         }
         Grant grant = new Grant(new Epoch(100), range, predecessors, -1, earlier, List.of(), false);
-        PreviousOwners sources = new PreviousOwners(termContext, grant, () -> {});
+        PreviousOwners sources = new PreviousOwners(migration, grant, () -> {});
         lineage = new RangeManifest(
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(layers, List.of()),
                 admission,
                 termContext.localFiles());
         RangeCache cache = new RangeCache(termContext.memory(), (_, _, _, _) -> {});
         WorkingSetCopy copy =
-                new WorkingSetCopy(termContext, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
-        return new SstCopy(termContext, sources, lineage, new WorkingSetRestore(termContext, lineage, cache, copy));
+                new WorkingSetCopy(migration, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
+        return new SstCopy(migration, sources, lineage, new WorkingSetRestore(migration, lineage, cache, copy));
     }
 
     private SstFile soundRun() throws IOException {
@@ -397,9 +399,9 @@ class SstCopyTest implements Tasks, Network {
     }
 
     private void finishAfterTheFirstSeconds(SstCopy copy) {
-        termContext.throttle().tick(copy.bytesLeft(), 0);
+        migration.throttle().tick(copy.bytesLeft(), 0);
         loop.runFor(Duration.ofSeconds(15).toNanos());
-        termContext.throttle().tick(copy.bytesLeft(), 0);
+        migration.throttle().tick(copy.bytesLeft(), 0);
         finish(copy);
     }
 

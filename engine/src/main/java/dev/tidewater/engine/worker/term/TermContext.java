@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.migration;
+package dev.tidewater.engine.worker.term;
 
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Admission;
@@ -7,7 +7,6 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.TermCounters;
-import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.lsm.LocalSstFiles;
 import dev.tidewater.engine.worker.lsm.SstLoads;
@@ -23,18 +22,10 @@ public record TermContext(
         CacheBudget memory,
         LocalSstFiles localFiles,
         SstLoads runLoads,
-        JournalReplay replay,
-        SpanBudget spans,
-        MigrationThrottle throttle,
         TermCounters counters) {
 
     public static TermContext open(
-            Ports ports,
-            Settings settings,
-            Topics topics,
-            JobTopology layout,
-            Admission admission,
-            RpcEndpoint exchange) {
+            Ports ports, Settings settings, JobTopology layout, Admission admission, RpcEndpoint exchange) {
         FeatureGate features = new FeatureGate(layout.featureLevel());
         LocalSstFiles localFiles = new LocalSstFiles(ports, settings, layout.instance(), admission.term(), features);
         return new TermContext(
@@ -47,9 +38,6 @@ public record TermContext(
                 new CacheBudget(settings.cacheBytes()),
                 localFiles,
                 new SstLoads(ports, localFiles.files()),
-                new JournalReplay(ports, topics, admission.journalId()),
-                new SpanBudget(settings),
-                new MigrationThrottle(ports.loop(), settings),
                 new TermCounters());
     }
 }

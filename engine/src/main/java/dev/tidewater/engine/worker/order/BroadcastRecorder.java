@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.task;
+package dev.tidewater.engine.worker.order;
 
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;

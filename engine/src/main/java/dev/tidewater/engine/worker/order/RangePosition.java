@@ -1,0 +1,57 @@
+package dev.tidewater.engine.worker.order;
+
+import dev.tidewater.engine.storage.checkpoint.AddedSource;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.RangeInput;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How far a range has processed its input. It stands still once the range has stopped, when the input itself is closed. */
+public final class RangePosition {
+    private record Stop(long offset, long watermark, long homeWatermark, List<AddedSource.Advance> advances) {}
+
+    private final InputQueue home;
+    private final RangeInput input;
+    private @Nullable Stop stop;
+
+    /** @param home the source that reads its own partition. That is all of its input, unless the topic has gained partitions */
+    public RangePosition(InputQueue home, RangeInput input) {
+        this.home = home;
+        this.input = input;
+    }
+
+    public InputQueue home() {
+        return home;
+    }
+
+    public RangeInput input() {
+        return input;
+    }
+
+    /** In its own partition. */
+    public long offset() {
+        return stop == null ? home.position() : stop.offset();
+    }
+
+    /** Of all its sources together. */
+    public long watermark() {
+        return stop == null ? input.watermark() : stop.watermark();
+    }
+
+    public long homeWatermark() {
+        return stop == null ? home.watermark() : stop.homeWatermark();
+    }
+
+    /** In each of its other sources. */
+    public List<AddedSource.Advance> advances() {
+        return stop == null ? input.advances() : stop.advances();
+    }
+
+    public boolean isStopped() {
+        return stop != null;
+    }
+
+    public void stop() {
+        stop = new Stop(offset(), watermark(), home.watermark(), input.advances());
+    }
+}

@@ -1,0 +1,20 @@
+package dev.tidewater.engine.worker.order;
+
+import dev.tidewater.engine.protocol.Wait;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that a range has started and that have yet to take effect. They hold both clocks still wherever moving one would put a
+ * timer before a call that is under way.
+ */
+public interface StartedCalls {
+    /** What the call whose turn it is waits for, or null if it does not wait. */
+    @Nullable
+    Wait headWaitsFor();
+
+    /** Event-time timers up to this go before the next event. */
+    long watermark();
+
+    /** Processing-time timers up to this go before the next event. It is the argument, unless a call has fixed another time. */
+    long nowMillis(long wallMillis);
+}

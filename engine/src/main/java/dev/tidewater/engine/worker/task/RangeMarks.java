@@ -1,0 +1,89 @@
+package dev.tidewater.engine.worker.task;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.time.ProposedWatermark;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.call.VersionLoads;
+import dev.tidewater.engine.worker.order.RangePosition;
+import dev.tidewater.engine.worker.order.StartedCalls;
+import org.jspecify.annotations.Nullable;
+
+/** How far one range has come in event time, as later stages and readers may be told. */
+public final class RangeMarks {
+    private final Stage<?, ?> stage;
+    private final int partition;
+    private final VersionLoads versionLoads;
+    private final RangePosition position;
+    private final RangeCheckpoints checkpoints;
+    private final RangeKeys keys;
+    private final StartedCalls calls;
+    private final @Nullable RangeTimers timers;
+
+    /** No mark of this or an earlier epoch has been higher, except for keys that are ahead of the rest of a joined range. */
+    private long markedThrough;
+
+    RangeMarks(
+            Stages stages,
+            RangePosition position,
+            RangeCheckpoints checkpoints,
+            RangeKeys keys,
+            StartedCalls calls,
+            @Nullable RangeTimers timers) {
+        this.partition = checkpoints.sealed().range().partition();
+        this.stage = stages.of(partition).stage();
+        this.versionLoads = stages.versionLoads();
+        this.position = position;
+        this.checkpoints = checkpoints;
+        this.keys = keys;
+        this.calls = calls;
+        this.timers = timers;
+        this.markedThrough = checkpoints.sealed().watermark();
+    }
+
+    /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
+    public long firedThrough() {
+        return ProposedWatermark.orNone(
+                timers == null
+                        ? position.watermark()
+                        : timers.firedThrough(position.isStopped() ? position.watermark() : calls.watermark()));
+    }
+
+    /** As {@link #firedThrough}, for a mark that may be sent. */
+    public long nextMark() {
+        long mark = firedThrough();
+        markedThrough = Math.max(markedThrough, mark);
+        return mark;
+    }
+
+    /** Marks of earlier stages that are lower than this would make no difference to its timers or its reads. */
+    public long awaitedMark() {
+        long awaited = timers == null || !stage.isInternal() ? Long.MAX_VALUE : timers.awaitedWatermark();
+        // Whatever can expire has a timer, but that may be due long after a read must stop showing it.
+        return awaited != Long.MAX_VALUE && StoredExpiry.isInEventTime(stage) ? WatermarkRule.NONE : awaited;
+    }
+
+    /** Whether it may still emit rows of any time, whatever {@link #firedThrough} says. */
+    public boolean isLoadingVersions() {
+        return position.offset() < versionLoads.endOf(partition);
+    }
+
+    /** No crash can take this back, so even a stale read may go by it. */
+    public long committedWatermarkOf(int hash) {
+        Checkpoint counted = checkpoints.counted();
+        return counted.added().isEmpty()
+                ? counted.watermarkOf(hash)
+                : Math.max(checkpoints.countedWatermark(), keys.leastWatermarkOf(hash));
+    }
+
+    public Holding holding() {
+        return timers == null ? Holding.NONE : timers.holding();
+    }
+
+    /** The highest mark that a later stage may have had for a key. */
+    long markedThrough(int hash) {
+        return Math.max(markedThrough, keys.leastWatermarkOf(hash));
+    }
+}
