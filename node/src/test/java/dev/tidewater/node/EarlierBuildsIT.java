@@ -57,7 +57,7 @@ class EarlierBuildsIT {
         try (TestCluster cluster = new TestCluster(directory)) {
             new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=0")
                     .succeeds();
-            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 0 to 2");
+            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 0 to 3");
 
             assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
         }
@@ -69,7 +69,7 @@ class EarlierBuildsIT {
         try (TestCluster cluster = new TestCluster(directory)) {
             new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=1")
                     .succeeds();
-            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 1 to 2");
+            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 1 to 3");
 
             assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
         }

@@ -34,6 +34,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             "  new          Writes a Maven project for a job of your own.",
             "  test         Runs the quick tests, those named, or with 'test all' every one.",
             "  lint         Checks the sources' format and warnings.",
+            "  compile      Builds only the sources that changed, and those that name them.",
             "  format       Formats the sources.",
             "  record-formats",
             "               Adds new stored and wire fields to the golden files.",

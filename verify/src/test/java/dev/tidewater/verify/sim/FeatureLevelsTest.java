@@ -53,14 +53,14 @@ class FeatureLevelsTest extends StagedJob {
         startAndServeEveryKey();
         world.timeline().runFor(90 * SECONDS);
 
-        assertThat(features().level()).isEqualTo(2);
+        assertThat(features().level()).isEqualTo(3);
         assertThat(features().waiting()).isEmpty();
-        assertThat(controlFormats).containsOnly(CONTROL_FORMAT + 2);
-        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 2);
+        assertThat(controlFormats).containsOnly(CONTROL_FORMAT + 3);
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 3);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
+    @ValueSource(ints = {0, 1, 2})
     void aPinnedJobKeepsTheOlderFormatsUntilAnOperatorRaisesIt(int level) {
         cluster.pinFeatureLevel(level);
         startAndServeEveryKey();
@@ -77,12 +77,12 @@ class FeatureLevelsTest extends StagedJob {
         commitFormats.clear();
         serveEveryKey();
 
-        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 2);
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 3);
         assertThat(terms()).isEqualTo(terms);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, level 0", "1, levels 0 to 1"})
+    @CsvSource({"0, level 0", "1, levels 0 to 1", "2, levels 0 to 2"})
     void theLevelRisesByItselfOnlyOnceTheLastWorkerIsReplaced(int level, String supported) {
         cluster.installTidewater(_ -> new FeatureLevels(0, level));
         startAndServeEveryKey();
@@ -136,7 +136,7 @@ class FeatureLevelsTest extends StagedJob {
         cluster.addWorker("older");
         await("the refusal", () -> !lastWords.isEmpty());
 
-        assertThat(lastWords.getFirst()).contains("supports feature level 0, but the job is at level 2");
+        assertThat(lastWords.getFirst()).contains("supports feature level 0, but the job is at level 3");
         await(
                 "the status to say so",
                 () -> operator.status().orElseThrow().problems().toString().contains("older was refused"));
@@ -163,7 +163,7 @@ class FeatureLevelsTest extends StagedJob {
         world.timeline().runFor(30 * SECONDS);
 
         assertThat(written).isEmpty();
-        assertThat(answers.toString()).contains("supports feature level 0, but the job is at level 2");
+        assertThat(answers.toString()).contains("supports feature level 0, but the job is at level 3");
     }
 
     @Test
@@ -171,14 +171,14 @@ class FeatureLevelsTest extends StagedJob {
         cluster.pinFeatureLevel(0);
         startAndServeEveryKey();
 
-        operator.client().remedy(new Remedy.RaiseFeatureLevel(Optional.of(2)), true, _ -> {
+        operator.client().remedy(new Remedy.RaiseFeatureLevel(Optional.of(3)), true, _ -> {
             cluster.controllers().forEach(Machine::kill);
             cluster.controllers().forEach(cluster::boot);
         });
         awaitLatestLevel();
         serveEveryKey();
 
-        assertThat(commitFormats).endsWith(JOURNAL_FORMAT + 2);
+        assertThat(commitFormats).endsWith(JOURNAL_FORMAT + 3);
     }
 
     @Test
@@ -186,9 +186,9 @@ class FeatureLevelsTest extends StagedJob {
         startAndServeEveryKey();
 
         assertThat(raise(Optional.of(0), true).text()).contains("never lowered");
-        assertThat(raise(Optional.of(3), true).text()).contains("supports only feature levels 0 to 2");
+        assertThat(raise(Optional.of(4), true).text()).contains("supports only feature levels 0 to 3");
         world.timeline().runFor(10 * SECONDS);
-        assertThat(features().level()).isEqualTo(2);
+        assertThat(features().level()).isEqualTo(3);
     }
 
     private void assertHeld(String why) {
@@ -199,10 +199,10 @@ class FeatureLevelsTest extends StagedJob {
 
     private void awaitLatestLevel() {
         await(
-                "level 2",
+                "level 3",
                 () -> operator.status()
                         .flatMap(job -> job.features())
-                        .filter(it -> it.level() == 2 && it.waiting().isEmpty())
+                        .filter(it -> it.level() == 3 && it.waiting().isEmpty())
                         .isPresent());
         world.timeline().runFor(SECONDS);
     }

@@ -43,6 +43,9 @@ class PlantedBugsIT {
     private static final List<String> QUICK_TO_RUN =
             List.of("-XX:+UseParallelGC", "-XX:ActiveProcessorCount=" + THREADS_PER_HUNT, "-Xmx1g", "-Xmn512m");
 
+    /** Set by {@code tidewater test all}. That runs each scripted test without any bug, so it need not be done again here. */
+    private static final boolean IS_EVERY_TEST_RUN = Boolean.getBoolean("tidewater.every-test");
+
     private static final Path HOME = Path.of(System.getProperty("tidewater.home"));
 
     /** Planting a bug, starting a JVM and a scripted test each use one thread, so a hunt has two cores on average. */
@@ -71,13 +74,20 @@ class PlantedBugsIT {
     }
 
     private DynamicTest startTest(PlantedBug bug) {
-        Future<ScriptedTestRun> with = hunts.submit(() -> runTest(bug, plant(bug)));
-        Future<ScriptedTestRun> without = hunts.submit(() -> runTest(bug, newDirectory(bug)));
-        return dynamicTest(bug.name(), () -> {
-            assertThat(without.get()).matches(ScriptedTestRun::hasPassed, "passes without " + bug.name());
-            assertThat(with.get()).matches(ScriptedTestRun::hasFailed, "fails with " + bug.name());
-            System.out.printf("%-42s %s%n", bug.name(), bug.checker());
-        });
+        Future<String> test = hunts.submit(() -> requireCaughtByItsTest(bug));
+        return dynamicTest(bug.name(), () -> System.out.printf("%-42s %s%n", bug.name(), test.get()));
+    }
+
+    /** Returns the test that caught it. */
+    private static String requireCaughtByItsTest(PlantedBug bug) throws IOException, InterruptedException {
+        ScriptedTestRun with = runTest(bug, plant(bug));
+        assertThat(with).matches(ScriptedTestRun::hasFailed, "fails with " + bug.name());
+        // The suite's own run of the test has a larger heap, so it cannot show that the bug is what exhausted this one.
+        if (!IS_EVERY_TEST_RUN || with.hasRunOutOfMemory()) {
+            assertThat(runTest(bug, newDirectory(bug)))
+                    .matches(ScriptedTestRun::hasPassed, "passes without " + bug.name());
+        }
+        return bug.checker();
     }
 
     /** Returns the seed that caught it. */

@@ -36,6 +36,10 @@ record ScriptedTestRun(String output) {
         return hasAny("failed");
     }
 
+    boolean hasRunOutOfMemory() {
+        return output.contains(OutOfMemoryError.class.getName());
+    }
+
     private boolean hasAny(String outcome) {
         return Pattern.compile("\\[ +[1-9]\\d* tests " + outcome + " +]")
                 .matcher(output)

@@ -156,6 +156,7 @@ public final class Suite implements Callable<Integer> {
 
     private ProcessBuilder command(Batch batch, Scratch scratch, boolean givingWay) throws IOException {
         List<String> options = new ArrayList<>(List.of(scratch.jvmOption()));
+        options.add("-Dtidewater.every-test=" + names.contains("all"));
         properties.forEach(property -> options.add("-D" + property));
         if (!givingWay) {
             return batch.command(options);
