@@ -117,6 +117,50 @@ class ImportIT {
         }
     }
 
+    @Test
+    void anImportAtTheLatestOffsetsLoadsATableThatItLacks() throws Exception {
+        String jar = "--jar=" + JobJar.write(directory.resolve("plans.jar"), PlanLookUp.class);
+        String store = "--store=" + directory.resolve("store");
+        try (TestCluster first = new TestCluster(directory.resolve("first"));
+                TestCluster second = new TestCluster(directory.resolve("second"))) {
+            first.upCold(jar, "--workers=1", "--spares=0", "--partitions=2", "--unflushed", "--worker-heap=256m")
+                    .succeeds();
+            StockKafka kafka = new StockKafka(first.status().bootstrap());
+            String bootstrap = "--bootstrap=" + kafka.bootstrap();
+            send(kafka, "customers", "gold");
+            send(kafka, "uses", "before");
+
+            Path nothing = Files.createFile(directory.resolve("nothing.jsonl"));
+            List<String> printed = Run.tidewater(
+                            "savepoint", "import", nothing, jar, store, bootstrap, "--partitions=2", "--start=latest")
+                    .succeeds()
+                    .lines()
+                    .toList();
+            send(kafka, "uses", "after");
+            second.upCold(
+                            jar,
+                            store,
+                            bootstrap,
+                            "--from-savepoint=" + printed.getLast(),
+                            "--name=again",
+                            "--param=out=again",
+                            "--workers=1",
+                            "--spares=0",
+                            "--worker-heap=256m")
+                    .succeeds();
+
+            await().atMost(Run.PATIENCE).until(() -> !kafka.read("again").isEmpty());
+            assertThat(byKey(kafka, "again")).isEqualTo(Map.of("ann", List.of("gold")));
+        }
+    }
+
+    private static void send(StockKafka kafka, String topic, String value) throws Exception {
+        try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+            producer.send(new ProducerRecord<>(topic, "ann".getBytes(UTF_8), value.getBytes(UTF_8)))
+                    .get();
+        }
+    }
+
     private void sendRound(KafkaProducer<byte[], byte[]> producer) {
         byte[] order = Integer.toString(rounds.getAndIncrement()).getBytes(UTF_8);
         for (int guest = 0; guest < Tabs.GUESTS; guest++) {

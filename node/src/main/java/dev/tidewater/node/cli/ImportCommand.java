@@ -292,8 +292,13 @@ final class ImportCommand implements Runnable {
         Map<String, Map<Integer, Long>> offsets =
                 listed ? StartPositions.AtOffsets.read(Path.of(start)) : new HashMap<>();
         Map<String, TopicId> ids = new HashMap<>();
+        Map<String, Map<Integer, Long>> tableStarts = new TreeMap<>();
         StartPositions.AtOffsets positions = new StartPositions.AtOffsets(
-                offsets, ids, Objects.requireNonNullElse(watermark, WatermarkRule.NONE), start.equals("earliest"));
+                offsets,
+                ids,
+                Objects.requireNonNullElse(watermark, WatermarkRule.NONE),
+                start.equals("earliest"),
+                tableStarts);
         for (int number = 0; number < plan.partitions().size(); number++) {
             Stage<?, ?> stage = plan.job().stages().get(number);
             int count = plan.partitions().get(number);
@@ -302,38 +307,59 @@ final class ImportCommand implements Runnable {
             }
             Map<Integer, Long> found = IntStream.range(0, count).boxed().collect(Collectors.toMap(it -> it, _ -> 0L));
             if (!bootstrap.isEmpty()) {
-                TopicOffsets topic = TopicOffsets.fetch(
-                        new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)).clientConfig(),
-                        stage.input(),
-                        latest);
-                if (topic.byPartition().size() != count) {
-                    throw new ProblemException("topic " + stage.input() + " has "
-                            + topic.byPartition().size() + " partitions, not " + count);
-                }
+                TopicOffsets topic = lookUp(stage, count, latest);
                 ids.put(stage.input(), topic.id());
                 found = topic.byPartition();
             }
             if (!listed) {
                 offsets.put(stage.input(), found);
             }
+            if (latest && (stage.readsTable() || stage.isStreamAndTable())) {
+                tableStarts.put(stage.name(), lookUp(stage, count, false).byPartition());
+            }
             positions.requireCovers(stage, count);
         }
         if (latest) {
-            announceEnds(offsets);
+            announce(positions, plan.job());
         }
         return positions;
     }
 
+    private TopicOffsets lookUp(Stage<?, ?> stage, int partitions, boolean latest) {
+        TopicOffsets topic = TopicOffsets.fetch(
+                new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)).clientConfig(), stage.input(), latest);
+        if (topic.byPartition().size() != partitions) {
+            throw new ProblemException("topic " + stage.input() + " has "
+                    + topic.byPartition().size() + " partitions, not " + partitions);
+        }
+        return topic;
+    }
+
     /** Shards, and attempts that follow each other, would each find other ends, and pass over what was sent in between. */
-    private void announceEnds(Map<String, Map<Integer, Long>> ends) {
+    private void announce(StartPositions.AtOffsets positions, Job job) {
+        Map<String, Map<Integer, Long>> ends = new TreeMap<>(positions.offsets());
+        List<Stage<?, ?>> tables = job.stages().stream()
+                .filter(stage -> positions.tableStarts().containsKey(stage.name()))
+                .toList();
+        tables.forEach(table -> ends.remove(table.input()));
         System.err.println(
                 "The input ends at these offsets. To run this import again, give them to --start in a file:");
-        new TreeMap<>(ends)
-                .forEach((topic, offsets) -> offsets.forEach(
-                        (partition, offset) -> System.err.println(topic + "," + partition + "," + offset)));
+        ends.forEach(ImportCommand::printOffsets);
+        for (Stage<?, ?> table : tables) {
+            System.err.println("Stage " + table.name() + " needs all the rows of its table, which begin at:");
+            printOffsets(table.input(), positions.tableStarts().getOrDefault(table.name(), Map.of()));
+            if (!table.needsOnlyLatestRows()) {
+                System.err.println("If the import brings those rows, it starts at their end instead:");
+                printOffsets(table.input(), positions.offsets().getOrDefault(table.input(), Map.of()));
+            }
+        }
         if (id != null) {
             throw new ProblemException(
                     "--start latest cannot go with --id, since every shard and attempt must start at the same offsets. Put those above in a file, and give that to --start");
         }
+    }
+
+    private static void printOffsets(String topic, Map<Integer, Long> offsets) {
+        offsets.forEach((partition, offset) -> System.err.println(topic + "," + partition + "," + offset));
     }
 }

@@ -88,7 +88,7 @@ public final class GeneratedState implements Import.Source {
             StageLayout stage = into.stage(stageName);
             byte[] key = encode(stage.stage().keyCodec(), typedKey);
             int partition = stage.partitionOf(key);
-            if (into.takes(partition, key)) {
+            if (into.takes(stage, partition, key)) {
                 into.submit(into.laneOf(partition), writer -> {
                     try {
                         writer.stage(partition, key, new Cell(Cell.KEY, Cell.NONE, Cell.NONE, call));

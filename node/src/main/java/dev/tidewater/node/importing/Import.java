@@ -1,5 +1,8 @@
 package dev.tidewater.node.importing;
 
+import java.util.Set;
+import java.util.function.Predicate;
+import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
@@ -59,6 +62,11 @@ public final class Import {
             return List.of();
         }
 
+        /** The confirmed skips that it knows of and that are of these inputs' records, oldest first. */
+        default List<Savepoint.Skip> skipsIn(List<Savepoint.Input> inputs, Predicate<String> goesOn) {
+            return List.of();
+        }
+
         /** Says that something was given at two origins. */
         String describeRepeat(StageLayout stage, byte[] key, long firstOrigin, long secondOrigin);
     }
@@ -92,6 +100,7 @@ public final class Import {
     private final List<PartitionWriter> writers = new ArrayList<>();
     private final Lanes lanes;
     private final Lanes uploads;
+    private final Set<String> stagesWithState = ConcurrentHashMap.newKeySet();
     private final LongAdder given = new LongAdder();
     private final LongAdder givenHashes = new LongAdder();
 
@@ -130,7 +139,7 @@ public final class Import {
         Savepoint share;
         try {
             source.feed(work);
-            share = work.finish(source, start);
+            share = work.finish(source, start.knowing(table -> work.bringsRowsOf(table, source), plan.job()));
             source.requireWhole();
         } catch (IOException | RuntimeException e) {
             work.lanes.close();
@@ -166,7 +175,8 @@ public final class Import {
     }
 
     /** Whether a key is this shard's. A source must ask this for all that it has, so that the shards' inputs can be compared. */
-    public boolean takes(int partition, byte[] key) {
+    public boolean takes(StageLayout stage, int partition, byte[] key) {
+        stagesWithState.add(stage.stage().name());
         given.increment();
         givenHashes.add((long) Keys.hash(key) + partition);
         return has(partition);
@@ -199,6 +209,14 @@ public final class Import {
     /** Has a lane do something with its writer. Any thread may call this, and it waits while the lane is behind. */
     public void submit(int lane, Consumer<PartitionWriter> work) {
         lanes.submit(lane, () -> work.accept(writers.get(lane)));
+    }
+
+    /** Whether the source is an export of a job that has read a table, or has given state to a stage that would keep its rows. */
+    private boolean bringsRowsOf(Stage<?, ?> table, Source source) {
+        return source.writers().stream().anyMatch(writer -> writer.stageNames().contains(table.name()))
+                || plan.job().stages().stream()
+                        .filter(stage -> stage.equals(table) || plan.job().sendersTo(stage).contains(table))
+                        .anyMatch(stage -> stagesWithState.contains(stage.name()));
     }
 
     private Savepoint finish(Source source, StartPositions start) {
@@ -241,9 +259,12 @@ public final class Import {
                         inputs,
                         schemas,
                         parts.values().stream().flatMap(List::stream).toList(),
-                        Savepoint.Publisher.ofImport(source.outputSizes()))
-                .withTimeless(start.timeless())
-                .withCodecs(Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())));
+                        Savepoint.Publisher.ofImport(source.outputSizes()),
+                start.timeless(),
+                FeatureLevels.OF_THIS_BUILD.max(),
+                Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())),
+                0,
+                source.skipsIn(inputs, name -> start.goesOn(stage(name).stage())));
     }
 
     private void requireRightRows(Source source, StartPositions start) {

@@ -105,17 +105,7 @@ public final class ImportedShards {
                 .flatMap(share -> share.parts().stream())
                 .sorted(Comparator.comparing(Checkpoint::range))
                 .toList();
-        Savepoint whole = new Savepoint(
-                        id,
-                        first.job(),
-                        first.label(),
-                        System.currentTimeMillis(),
-                        first.inputs(),
-                        first.writers(),
-                        parts,
-                        first.publisher())
-                .withTimeless(first.timeless())
-                .withCodecs(first.codecs());
+        Savepoint whole = first.withParts(parts);
         Optional<String> lost = catalog.findLostRun(whole);
         if (lost.isPresent()) {
             throw new ProblemException("the store has lost " + lost.get() + ". Delete " + id

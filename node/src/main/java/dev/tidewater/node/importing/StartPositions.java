@@ -1,5 +1,7 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.api.Job;
+import java.util.function.Predicate;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -41,6 +43,11 @@ public interface StartPositions {
         return List.of();
     }
 
+    /** The same, now that it is known for which tables the source has brought rows. */
+    default StartPositions knowing(Predicate<Stage<?, ?>> bringsRowsOf, Job job) {
+        return this;
+    }
+
     /**
      * One offset for each partition. Internal topics need none, since they are the new job's own.
      *
@@ -48,13 +55,28 @@ public interface StartPositions {
      * @param topicIds those that are known
      * @param watermark of every stage that has event time
      * @param earliest whether they are only where the partitions began just now, on which shards need not agree
+     * @param tableStarts where the offsets are the topics' ends: by stage, the starts of the tables, which need all their rows
      */
     record AtOffsets(
-            Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark, boolean earliest)
+            Map<String, Map<Integer, Long>> offsets,
+            Map<String, TopicId> topicIds,
+            long watermark,
+            boolean earliest,
+            Map<String, Map<Integer, Long>> tableStarts)
             implements StartPositions {
 
         public AtOffsets(Map<String, Map<Integer, Long>> offsets, Map<String, TopicId> topicIds, long watermark) {
-            this(offsets, topicIds, watermark, false);
+            this(offsets, topicIds, watermark, false, Map.of());
+        }
+
+        /** A plain join takes no harm from a row that it has already. Any other reader would act on the same change twice. */
+        @Override
+        public AtOffsets knowing(Predicate<Stage<?, ?>> bringsRowsOf, Job job) {
+            Map<String, Map<Integer, Long>> unread = new TreeMap<>(tableStarts);
+            job.stages().stream()
+                    .filter(stage -> !stage.needsOnlyLatestRows() && bringsRowsOf.test(stage))
+                    .forEach(stage -> unread.remove(stage.name()));
+            return new AtOffsets(offsets, topicIds, watermark, earliest, unread);
         }
 
         /** @see OffsetsFile */
@@ -97,6 +119,11 @@ public interface StartPositions {
         public Savepoint.Input inputOf(StageLayout layout) {
             Stage<?, ?> stage = layout.stage();
             requireCovers(stage, layout.partitions());
+            if (stage.isStreamAndTable() && tableStarts.containsKey(stage.name())) {
+                throw new ProblemException("topic " + stage.input()
+                        + " is a stream, and also makes a table with asTable(), so --start latest would leave that table empty."
+                        + " Give --start a file of offsets, with this topic at its earliest if the table needs all its records");
+            }
             Optional<TopicId> id =
                     stage.isInternal() ? Optional.empty() : Optional.ofNullable(topicIds.get(stage.input()));
             return new Savepoint.Input(stage.name(), stage.input(), stage.isInternal(), layout.partitions(), id);
@@ -104,9 +131,12 @@ public interface StartPositions {
 
         @Override
         public List<Checkpoint> partsOf(StageLayout layout, int partition) {
-            long offset = layout.stage().isInternal()
+            Stage<?, ?> stage = layout.stage();
+            long offset = stage.isInternal()
                     ? 0
-                    : offsets.getOrDefault(layout.stage().input(), Map.of()).getOrDefault(partition, 0L);
+                    : tableStarts
+                            .getOrDefault(stage.name(), offsets.getOrDefault(stage.input(), Map.of()))
+                            .getOrDefault(partition, 0L);
             Checkpoint empty = Checkpoint.empty(new Epoch(0), Range.whole(layout.idOf(partition)), offset);
             return List.of(layout.hasEventTime() ? empty.advancedTo(offset, watermark) : empty);
         }

@@ -120,6 +120,7 @@ final class Export {
             out.writeEndArray();
         }
         ExportedRulings.write(savepoint, out);
+        ExportedSkips.write(savepoint, out);
         end();
         for (Checkpoint part : savepoint.parts()) {
             Savepoint.Place place = savepoint.placeOf(part);
@@ -154,9 +155,7 @@ final class Export {
         }
         ExportedPast.write(place.input().past(), out);
         ExportedPast.writeBroadcast(part.broadcastPast(), out);
-        if (part.source().allUnreadSinceMillis() != 0) {
-            out.writeNumberField("unread_since", part.source().allUnreadSinceMillis());
-        }
+        ExportedPast.writeLoad(part.source(), out);
         out.writeArrayFieldStart("ahead");
         for (SlicePosition lead : part.source().leads()) {
             out.writeStartObject();

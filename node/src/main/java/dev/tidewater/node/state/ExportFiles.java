@@ -73,6 +73,8 @@ public final class ExportFiles implements Import.Source {
     /** Of several exports the lowest counts, since that makes a job wait if any of them would. */
     private final Map<String, Savepoint.OutputSize> outputSizes = new ConcurrentSkipListMap<>();
 
+    private final ExportedSkips skips = new ExportedSkips();
+
     private @Nullable ExportedRanges ranges;
 
     /** Whether some cell has the offset that an export gives each. An import has no other use for it. */
@@ -154,6 +156,11 @@ public final class ExportFiles implements Import.Source {
     }
 
     @Override
+    public List<Savepoint.Skip> skipsIn(List<Savepoint.Input> inputs, Predicate<String> goesOn) {
+        return skips.in(inputs, goesOn);
+    }
+
+    @Override
     public String describeRepeat(StageLayout stage, byte[] key, long firstOrigin, long secondOrigin) {
         return describe(secondOrigin) + ": this was given before, at " + describe(firstOrigin);
     }
@@ -225,6 +232,7 @@ public final class ExportFiles implements Import.Source {
             case "savepoint" -> {
                 readHeader(line, origin);
                 readOutputSizes(line);
+                skips.read(line, origin);
                 if (ranges != null) {
                     ranges.rulings().read(line, into);
                 }
@@ -246,7 +254,7 @@ public final class ExportFiles implements Import.Source {
                 StageLayout stage = into.stage(line.text("stage"));
                 byte[] key = bytesOf(line, "key", stage.stage().keyCodec());
                 int partition = stage.partitionOf(key);
-                if (into.takes(partition, key)) {
+                if (into.takes(stage, partition, key)) {
                     Optional<Cell> cell = type.equals("timer")
                             ? readTimer(stage, key, line, origin)
                             : readState(stage, key, type.equals("entry"), line, origin);

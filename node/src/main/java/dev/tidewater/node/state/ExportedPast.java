@@ -1,5 +1,8 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
+import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
@@ -10,14 +13,20 @@ import java.io.IOException;
 import java.util.Base64;
 import java.util.Optional;
 
-/** An {@link InputPast} as fields of each range of its stage. Gaps that an operator has accepted are left out, and asked about again. */
+/** An {@link InputPast} as fields of each range of its stage. So are a range's own notes about its tables. */
 final class ExportedPast {
     private static final String BEGUN = "begun";
     private static final String LOAD_START = "load_start";
     private static final String KEPT = "tombstones_kept_ms";
     private static final String EXPIRED_BEFORE = "tombstones_expired_before";
     private static final String JOIN_ORDER = "join_order";
+    private static final String GAPS = "accepted_gaps";
+    private static final String GAPS_ASKED = "accepted_gaps_at";
 
+    private static final String UNREAD_SINCE = "unread_since";
+    private static final String LOAD_END = "load_end";
+    private static final String UNREAD_AFTER_LOAD = "unread_after_load_since";
+    private static final String PENDING = "pending_tombstones";
     private static final String BROADCAST = "broadcast";
 
     private ExportedPast() {}
@@ -36,6 +45,16 @@ final class ExportedPast {
             out.writeNumberField(KEPT, past.retention().get().keptMillis());
             out.writeNumberField(EXPIRED_BEFORE, past.retention().get().expiredBeforeMillis());
         }
+        if (past.acceptedGaps().isPresent()) {
+            out.writeArrayFieldStart(GAPS);
+            for (long end : past.acceptedGaps().get().ends()) {
+                out.writeStartObject();
+                out.writeNumberField("before", end);
+                out.writeEndObject();
+            }
+            out.writeEndArray();
+            out.writeNumberField(GAPS_ASKED, past.acceptedGaps().get().askedMillis());
+        }
     }
 
     static InputPast read(ExportLine line) {
@@ -43,8 +62,41 @@ final class ExportedPast {
                 line.optionalFlag(BEGUN),
                 numberIn(line, LOAD_START),
                 numberIn(line, KEPT).map(kept -> new TombstoneRetention(kept, line.number(EXPIRED_BEFORE))),
-                Optional.empty(),
+                numberIn(line, GAPS_ASKED).map(asked -> new InputPast.AcceptedGaps(
+                        line.objects(GAPS).map(gap -> gap.number("before")).toList(), asked)),
                 line.optionalText(JOIN_ORDER).map(JoinOrder::named));
+    }
+
+    /** During a load the time holds only from the load's end on, so it has a name that an older import does not take. */
+    static void writeLoad(SourcePosition position, JsonGenerator out) throws IOException {
+        if (position.loadEnd() != 0) {
+            out.writeNumberField(LOAD_END, position.loadEnd());
+        }
+        if (position.unreadSinceMillis() != 0) {
+            out.writeNumberField(
+                    position.loadEnd() == 0 ? UNREAD_SINCE : UNREAD_AFTER_LOAD, position.unreadSinceMillis());
+        }
+        if (position.pendingTombstones().isPresent()) {
+            PendingTombstones pending = position.pendingTombstones().get();
+            out.writeObjectFieldStart(PENDING);
+            out.writeNumberField("from", pending.from());
+            out.writeNumberField("until", pending.until());
+            out.writeNumberField("leader_epoch", pending.servingEpoch());
+            out.writeEndObject();
+        }
+    }
+
+    /** Adds what {@link #writeLoad} wrote. */
+    static Checkpoint readLoad(ExportLine line, Checkpoint part) {
+        long loadEnd = line.optionalNumber(LOAD_END).orElse(0);
+        String since = loadEnd == 0 ? UNREAD_SINCE : UNREAD_AFTER_LOAD;
+        return part.withUnreadSince(line.optionalNumber(since).orElse(0), loadEnd)
+                .withPendingTombstones(Optional.ofNullable(line.fields().get(PENDING))
+                        .map(ExportLine::of)
+                        .map(pending -> new PendingTombstones(
+                                pending.number("from"),
+                                pending.number("until"),
+                                Math.clamp(pending.number("leader_epoch"), -1, Integer.MAX_VALUE))));
     }
 
     /** It is the range's own, and nothing in it is for editing. */

@@ -73,8 +73,7 @@ final class ExportedRanges implements StartPositions {
             throw new IllegalArgumentException(
                     "this range does not say which of its keys are ahead; export the savepoint again with this build");
         }
-        Optional<TopicId> id =
-                line.fields().get("topic_id") instanceof String text ? Optional.of(topicId(text)) : Optional.empty();
+        Optional<TopicId> id = topicIdIn(line);
         Savepoint.Input input = new Savepoint.Input(
                         stage.stage().name(), line.text("topic"), stage.stage().isInternal(), stage.partitions(), id)
                 .withPast(ExportedPast.read(line));
@@ -96,17 +95,14 @@ final class ExportedRanges implements StartPositions {
             rewoundStages.add(input.stage());
         }
         Range range = new Range(stage.idOf((int) partition), whole.slice());
+        Checkpoint part = new Checkpoint(
+                        new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
+                .withBroadcastPast(ExportedPast.readBroadcast(line))
+                .withReadEnds(readEndsOf(line))
+                .stoppingBefore(futureRecordsOf(line))
+                .noting(notesOf(line));
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
-                .add(new Checkpoint(new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
-                        .withBroadcastPast(ExportedPast.readBroadcast(line))
-                        .withReadEnds(readEndsOf(line))
-                        .withUnreadSince(
-                                isRewound
-                                        ? 0
-                                        : line.optionalNumber("unread_since").orElse(0),
-                                0)
-                        .stoppingBefore(futureRecordsOf(line))
-                        .noting(notesOf(line)));
+                .add(isRewound ? part : ExportedPast.readLoad(line, part));
     }
 
     @Override
@@ -117,7 +113,7 @@ final class ExportedRanges implements StartPositions {
                     "the files have no range of stage " + stage.stage().name()
                             + ", so they do not say where it is to start. If it is new, add a second --start for it: earliest, latest or a file of offsets");
         }
-        InputPast past = rewoundStages.contains(input.stage()) ? input.past().withoutBegun() : input.past();
+        InputPast past = rewoundStages.contains(input.stage()) ? input.past().withoutBegun().withAcceptedGaps(Optional.empty()) : input.past();
         return input.withPast(past).withVerdicts(rulings.verdictsOf(input.stage()));
     }
 
@@ -174,6 +170,10 @@ final class ExportedRanges implements StartPositions {
                 new Slice(HexFormat.fromHexDigits(slice, 0, 8), HexFormat.fromHexDigits(slice, 9, 17)),
                 line.number("offset"),
                 line.optionalNumber("watermark").orElse(WatermarkRule.NONE));
+    }
+
+    static Optional<TopicId> topicIdIn(ExportLine line) {
+        return line.fields().get("topic_id") instanceof String text ? Optional.of(topicId(text)) : Optional.empty();
     }
 
     private static TopicId topicId(String text) {

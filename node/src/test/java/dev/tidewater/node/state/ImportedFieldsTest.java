@@ -476,6 +476,45 @@ class ImportedFieldsTest {
                 .doesNotContain("begun", "unread_since");
     }
 
+    @Test
+    void latestPassesOverATableOnlyIfItsChangesWouldCountTwice() throws IOException {
+        String ranges = range("in", 0, 0) + range("other", 0, 0) + range("f", 0, 0);
+        String export = export(write(erasing(), ranges, Set.of(), ExportFiles::positions), erasing());
+
+        assertThat(startOfOther(erasing(), "")).isEqualTo(2);
+        assertThat(startOfOther(erasing(), timer("a"))).isEqualTo(9);
+        assertThat(startOfOther(erasing(), export)).isEqualTo(9);
+
+        Pipeline joining = new Pipeline();
+        joining.from(timed("in"))
+                .byKey()
+                .join("g", joining.table(timed("other")), (value, _) -> value)
+                .to(OUT);
+        assertThat(startOfOther(joining.job(), export)).isEqualTo(2);
+    }
+
+    @Test
+    void latestIsRefusedForAStreamThatAlsoMakesATable() {
+        Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .process((_, _, _) -> {})
+                .then(Job.reading("other", Codecs.STRING, Codecs.STRING)
+                        .beingStreamAndTable()
+                        .process((_, _, _) -> {}));
+
+        assertThatThrownBy(() -> startOfOther(job, "")).hasMessageContainingAll("asTable()", "a file of offsets");
+    }
+
+    /** With {@code --start latest}, where that topic has the offsets from 2 to 9. */
+    private long startOfOther(Job job, String lines) throws IOException {
+        StartPositions latest = new StartPositions.AtOffsets(
+                Map.of("in", Map.of(0, 5L), "other", Map.of(0, 9L)),
+                Map.of(),
+                Long.MIN_VALUE,
+                false,
+                Map.of("other", Map.of(0, 2L)));
+        return write(job, lines, Set.of(), _ -> latest).partsOf(1, 0).getFirst().offset();
+    }
+
     private static String range(String stage, int partition, long watermark) {
         return "{'type':'range','stage':'%1$s','topic':'%1$s','partition':%2$d,'slice':'%3$s','offset':7,'watermark':%4$d,'ahead':[]}%n"
                 .formatted(stage, partition, Slice.ALL, watermark)

@@ -26,7 +26,8 @@ import java.util.stream.IntStream;
 
 /**
  * A savepoint's manifest. Every build reads the manifests of all earlier ones, so a field that is added here, or to a
- * record that this one holds, must be able to be absent: an {@code Optional} where absence means "not known".
+ * record that this one holds, must be able to be absent: an {@code Optional} where absence means "not known". It must also
+ * go into exports, or {@code ExportedManifestTest} must say why not.
  *
  * @param label whatever the operator wanted to remember it by
  * @param inputs one for each stage; the parts' ranges have the ids that a new job would give to their partitions
@@ -295,23 +296,6 @@ public record Savepoint(
                 records,
                 featureLevel,
                 codecs,
-                sequence,
-                skips);
-    }
-
-    public Savepoint withCodecs(Optional<CodecHistory> history) {
-        return new Savepoint(
-                id,
-                job,
-                label,
-                takenMillis,
-                inputs,
-                writers,
-                parts,
-                publisher,
-                timeless,
-                featureLevel,
-                history,
                 sequence,
                 skips);
     }

@@ -1,0 +1,87 @@
+package dev.tidewater.node.state;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+
+/**
+ * The confirmed skips that had yet to take effect, as a field of an export's first line. Each names its topic, since it holds
+ * wherever in that topic the import starts, and in no other. Thread-safe.
+ */
+final class ExportedSkips {
+    private static final String SKIPS = "skips";
+
+    private record Placed(Savepoint.Skip skip, String topic, Optional<TopicId> topicId) {
+        boolean isOf(Savepoint.Input input, Predicate<String> goesOn) {
+            if (!input.stage().equals(skip.stage())) {
+                return false;
+            }
+            return topicId.isPresent() && input.topicId().isPresent()
+                    ? topicId.equals(input.topicId())
+                    : topic.equals(input.topic()) && goesOn.test(input.stage());
+        }
+    }
+
+    /** By the origin of their export's first line, so that all shards have them in one order. */
+    private final Map<Long, List<Placed>> skips = new ConcurrentSkipListMap<>();
+
+    static void write(Savepoint savepoint, JsonGenerator out) throws IOException {
+        if (savepoint.skips().isEmpty()) {
+            return;
+        }
+        out.writeArrayFieldStart(SKIPS);
+        for (Savepoint.Skip skip : savepoint.skips()) {
+            for (Savepoint.Input input : savepoint.inputs()) {
+                if (input.stage().equals(skip.stage())) {
+                    write(skip, input, out);
+                }
+            }
+        }
+        out.writeEndArray();
+    }
+
+    private static void write(Savepoint.Skip skip, Savepoint.Input input, JsonGenerator out) throws IOException {
+        out.writeStartObject();
+        out.writeStringField("stage", skip.stage());
+        out.writeStringField("topic", input.topic());
+        if (input.topicId().isPresent()) {
+            out.writeStringField("topic_id", input.topicId().get().toString());
+        }
+        out.writeNumberField("partition", skip.partition());
+        out.writeNumberField("offset", skip.offset());
+        out.writeBooleanField("dead_letter", skip.deadLetter());
+        out.writeBooleanField("force", skip.force());
+        out.writeEndObject();
+    }
+
+    void read(ExportLine header, long origin) {
+        skips.put(origin, header.objects(SKIPS).map(ExportedSkips::skipIn).toList());
+    }
+
+    /** @param goesOn whether the stage of a name starts at the export's offsets */
+    List<Savepoint.Skip> in(List<Savepoint.Input> inputs, Predicate<String> goesOn) {
+        return skips.values().stream()
+                .flatMap(List::stream)
+                .filter(placed -> inputs.stream().anyMatch(input -> placed.isOf(input, goesOn)))
+                .map(Placed::skip)
+                .toList();
+    }
+
+    private static Placed skipIn(ExportLine line) {
+        return new Placed(
+                new Savepoint.Skip(
+                        line.text("stage"),
+                        line.count("partition"),
+                        line.number("offset"),
+                        line.optionalFlag("dead_letter").orElse(false),
+                        line.optionalFlag("force").orElse(false)),
+                line.text("topic"),
+                ExportedRanges.topicIdIn(line));
+    }
+}
