@@ -354,7 +354,7 @@
 - [GX4. An answer without `Last-Modified` made the store look exchanged](bugs/bug-GX4-answer-without-last-modified.md)
 - [GX5. A second reader could append its topic's whole history to an output again](bugs/bug-GX5-second-reader-repeats-an-output.md)
 - [GX6. A start at a group's offsets could leave a new join's table short](bugs/bug-GX6-group-start-leaves-a-table-short.md)
-- [GX7. An import's `--start latest` skips a new table's rows](bugs/bug-GX7-import-skips-a-new-table.md)
+- [GX7. An import's `--start latest` skipped a new table's rows](bugs/bug-GX7-import-skips-a-new-table.md)
 - [H1. A skipped record comes late if the journal's broker was a few minutes ahead](bugs/bug-H1-skip-and-a-stamp-that-is-ahead.md)
 - [H2. A held-back batch stayed good for too long if a node and the journal's broker shared a wrong clock](bugs/bug-H2-node-and-broker-share-a-wrong-clock.md)
 - [H20. A wrong clock that a worker shared with its journal's broker expired state and made events late](bugs/bug-H20-worker-and-journal-share-a-wrong-time.md)
@@ -519,7 +519,7 @@
 - [OX8. A new join in a kept stage began with an empty table](bugs/bug-OX8-kept-stage-gains-a-join.md)
 - [OX9. A kept join went on with the rows of an operator that no longer fed it](bugs/bug-OX9-join-keeps-a-bypassed-operators-rows.md)
 - [OY1. An import let a kept stage gain a join with an empty table](bugs/bug-OY1-import-gains-a-join.md)
-- [OY2. An export and import forget a standing skip](bugs/bug-OY2-export-forgets-a-skip.md)
+- [OY2. An export and import forgot a standing skip](bugs/bug-OY2-export-forgets-a-skip.md)
 - [P1. A fresh copy of the store passed for it under a running worker, or on a new leader](bugs/bug-P1-fresh-copy-of-the-store.md)
 - [P2. A savepoint relied on the files of a job with a longer name](bugs/bug-P2-pool-of-a-longer-name.md)
 - [PB1. Deleted rows of a broadcast table came back at a worker's restart, if the table had gained partitions](bugs/bug-PB1-broadcast-rows-return-after-a-growth.md)

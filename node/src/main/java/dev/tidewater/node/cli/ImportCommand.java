@@ -329,8 +329,8 @@ final class ImportCommand implements Runnable {
         TopicOffsets topic = TopicOffsets.fetch(
                 new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)).clientConfig(), stage.input(), latest);
         if (topic.byPartition().size() != partitions) {
-            throw new ProblemException("topic " + stage.input() + " has "
-                    + topic.byPartition().size() + " partitions, not " + partitions);
+            throw new ProblemException(
+                    "topic " + stage.input() + " has " + topic.byPartition().size() + " partitions, not " + partitions);
         }
         return topic;
     }

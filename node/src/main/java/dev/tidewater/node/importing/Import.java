@@ -1,8 +1,5 @@
 package dev.tidewater.node.importing;
 
-import java.util.Set;
-import java.util.function.Predicate;
-import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
@@ -25,6 +22,7 @@ import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.node.problem.ProblemException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -34,10 +32,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -215,7 +215,8 @@ public final class Import {
     private boolean bringsRowsOf(Stage<?, ?> table, Source source) {
         return source.writers().stream().anyMatch(writer -> writer.stageNames().contains(table.name()))
                 || plan.job().stages().stream()
-                        .filter(stage -> stage.equals(table) || plan.job().sendersTo(stage).contains(table))
+                        .filter(stage -> stage.equals(table)
+                                || plan.job().sendersTo(stage).contains(table))
                         .anyMatch(stage -> stagesWithState.contains(stage.name()));
     }
 
@@ -252,14 +253,14 @@ public final class Import {
             }
         }
         return new Savepoint(
-                        plan.id(),
-                        plan.jobName(),
-                        plan.label(),
-                        System.currentTimeMillis(),
-                        inputs,
-                        schemas,
-                        parts.values().stream().flatMap(List::stream).toList(),
-                        Savepoint.Publisher.ofImport(source.outputSizes()),
+                plan.id(),
+                plan.jobName(),
+                plan.label(),
+                System.currentTimeMillis(),
+                inputs,
+                schemas,
+                parts.values().stream().flatMap(List::stream).toList(),
+                Savepoint.Publisher.ofImport(source.outputSizes()),
                 start.timeless(),
                 FeatureLevels.OF_THIS_BUILD.max(),
                 Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())),

@@ -1,7 +1,6 @@
 package dev.tidewater.node.importing;
 
 import dev.tidewater.api.Job;
-import java.util.function.Predicate;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -120,9 +120,10 @@ public interface StartPositions {
             Stage<?, ?> stage = layout.stage();
             requireCovers(stage, layout.partitions());
             if (stage.isStreamAndTable() && tableStarts.containsKey(stage.name())) {
-                throw new ProblemException("topic " + stage.input()
-                        + " is a stream, and also makes a table with asTable(), so --start latest would leave that table empty."
-                        + " Give --start a file of offsets, with this topic at its earliest if the table needs all its records");
+                throw new ProblemException(
+                        "topic " + stage.input()
+                                + " is a stream, and also makes a table with asTable(), so --start latest would leave that table empty."
+                                + " Give --start a file of offsets, with this topic at its earliest if the table needs all its records");
             }
             Optional<TopicId> id =
                     stage.isInternal() ? Optional.empty() : Optional.ofNullable(topicIds.get(stage.input()));

@@ -1,12 +1,12 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
-import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
+import dev.tidewater.engine.storage.checkpoint.SourcePosition;
 import dev.tidewater.engine.storage.checkpoint.TombstoneRetention;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
@@ -62,8 +62,12 @@ final class ExportedPast {
                 line.optionalFlag(BEGUN),
                 numberIn(line, LOAD_START),
                 numberIn(line, KEPT).map(kept -> new TombstoneRetention(kept, line.number(EXPIRED_BEFORE))),
-                numberIn(line, GAPS_ASKED).map(asked -> new InputPast.AcceptedGaps(
-                        line.objects(GAPS).map(gap -> gap.number("before")).toList(), asked)),
+                numberIn(line, GAPS_ASKED)
+                        .map(asked -> new InputPast.AcceptedGaps(
+                                line.objects(GAPS)
+                                        .map(gap -> gap.number("before"))
+                                        .toList(),
+                                asked)),
                 line.optionalText(JOIN_ORDER).map(JoinOrder::named));
     }
 

@@ -113,7 +113,9 @@ final class ExportedRanges implements StartPositions {
                     "the files have no range of stage " + stage.stage().name()
                             + ", so they do not say where it is to start. If it is new, add a second --start for it: earliest, latest or a file of offsets");
         }
-        InputPast past = rewoundStages.contains(input.stage()) ? input.past().withoutBegun().withAcceptedGaps(Optional.empty()) : input.past();
+        InputPast past = rewoundStages.contains(input.stage())
+                ? input.past().withoutBegun().withAcceptedGaps(Optional.empty())
+                : input.past();
         return input.withPast(past).withVerdicts(rulings.verdictsOf(input.stage()));
     }
 

@@ -22,9 +22,10 @@ final class ExportedSkips {
             if (!input.stage().equals(skip.stage())) {
                 return false;
             }
-            return topicId.isPresent() && input.topicId().isPresent()
-                    ? topicId.equals(input.topicId())
-                    : topic.equals(input.topic()) && goesOn.test(input.stage());
+            if (topicId.isPresent() && input.topicId().isPresent()) {
+                return topicId.equals(input.topicId());
+            }
+            return topic.equals(input.topic()) && goesOn.test(input.stage());
         }
     }
 

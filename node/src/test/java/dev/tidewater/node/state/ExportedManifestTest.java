@@ -8,6 +8,7 @@ import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.engine.fuzz.Specimens;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
@@ -29,7 +30,6 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.storage.schema.SchemaSelector;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
-import dev.tidewater.engine.fuzz.Specimens;
 import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.ImportedShards;
 import dev.tidewater.node.importing.StartPositions;
@@ -79,7 +79,8 @@ class ExportedManifestTest {
             Map.entry("SourcePosition.confirmation", "a restore drops it too"));
 
     /** An export has these in their stored encoding, so with any field that they gain. */
-    private static final Set<Class<?>> CARRIED_WHOLE = Set.of(JobSchema.class, SchemaVerdict.class, BroadcastPast.class);
+    private static final Set<Class<?>> CARRIED_WHOLE =
+            Set.of(JobSchema.class, SchemaVerdict.class, BroadcastPast.class);
 
     private static final Output<String, String> BETWEEN = Output.internal("between", Codecs.STRING, Codecs.STRING);
     private static final Job JOB = Job.reading("in", Codecs.STRING, Codecs.STRING)
@@ -260,6 +261,7 @@ class ExportedManifestTest {
     }
 
     private static boolean isDefault(Object value) {
-        return Set.<Object>of(0, 0L, -1, -1L, Long.MIN_VALUE, Long.MAX_VALUE, false, "").contains(value);
+        return Set.<Object>of(0, 0L, -1, -1L, Long.MIN_VALUE, Long.MAX_VALUE, false, "")
+                .contains(value);
     }
 }
