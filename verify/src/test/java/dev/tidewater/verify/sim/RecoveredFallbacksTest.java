@@ -12,17 +12,20 @@ import org.junit.jupiter.api.Test;
 
 /** The control log is recovered from its copy in the store. Then the journal is lost, before any worker has run again. */
 class RecoveredFallbacksTest extends StagedCounts {
+    private final ControlCopyOutage outage = new ControlCopyOutage(cluster);
+
     @BeforeEach
     void copyTheControlLogWithAFallback() {
         startAndCountTwo();
         pass(70);
-        // An admission has the control log copied, and a new fallback does not.
+        // An admission has the control log copied at once, and a new fallback does not.
         cluster.ensureWorkers(2);
         pass(10);
     }
 
     @Test
     void aRangeGoesBackToASnapshotThatTheStoreStillHas() {
+        count(1);
         recoverAndLoseTheJournal();
 
         goBackAndCountOne();
@@ -32,12 +35,14 @@ class RecoveredFallbacksTest extends StagedCounts {
 
     @Test
     void aRangeDoesNotGoBackToASnapshotThatHasBeenCollected() {
+        outage.begin();
         List<String> copied = runs();
         for (int snapshots = 0; snapshots < 20 && runs().containsAll(copied); snapshots++) {
             count(1);
             pass(70);
         }
         assertThat(runs().containsAll(copied)).isFalse();
+        count(1);
         recoverAndLoseTheJournal();
 
         assertThat(order(new Remedy.ReplaceJournal(true)).text()).contains("has no snapshot to go back to");
@@ -47,23 +52,5 @@ class RecoveredFallbacksTest extends StagedCounts {
         return cluster.store().names().stream()
                 .filter(name -> name.endsWith(".run"))
                 .toList();
-    }
-
-    private void recoverAndLoseTheJournal() {
-        count(1);
-        cluster.machines().forEach(Machine::kill);
-        cluster.kafka().empty(Cluster.TOPICS.control());
-        String copy = cluster.store().names().stream()
-                .filter(ControlCopies::isCopy)
-                .findFirst()
-                .orElseThrow();
-        cluster.recover(copy.split("\\.", 2)[0]);
-        cluster.controllers().forEach(cluster::boot);
-        pass(60);
-
-        cluster.controllers().forEach(Machine::kill);
-        cluster.kafka().empty(Cluster.TOPICS.journal());
-        cluster.machines().forEach(cluster::boot);
-        pass(30);
     }
 }

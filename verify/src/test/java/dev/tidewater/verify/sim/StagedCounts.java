@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -194,6 +195,24 @@ abstract class StagedCounts {
         cluster.machines().forEach(cluster::boot);
         rescaleToOne();
         pass(10);
+    }
+
+    /** Loses the control log, recovers it from its copy, and loses the journal before any worker has run again. */
+    void recoverAndLoseTheJournal() {
+        cluster.machines().forEach(Machine::kill);
+        cluster.kafka().empty(Cluster.TOPICS.control());
+        String copy = cluster.store().names().stream()
+                .filter(ControlCopies::isCopy)
+                .findFirst()
+                .orElseThrow();
+        cluster.recover(copy.split("\\.", 2)[0]);
+        cluster.controllers().forEach(cluster::boot);
+        pass(60);
+
+        cluster.controllers().forEach(Machine::kill);
+        cluster.kafka().empty(Cluster.TOPICS.journal());
+        cluster.machines().forEach(cluster::boot);
+        pass(30);
     }
 
     void goBackAndCountOne() {

@@ -29,6 +29,9 @@ public final class HeartbeatTracker {
         int disconnects;
         boolean failed;
 
+        /** Until when it counts as running, by the heartbeats that it has sent since it failed. */
+        long ignoredUntilNanos = Long.MIN_VALUE;
+
         /** A refusal may come just after the fence. Later disconnects prove nothing, since no heartbeat resets their count. */
         long countsDisconnectsUntilNanos = Long.MAX_VALUE;
 
@@ -151,8 +154,11 @@ public final class HeartbeatTracker {
     /** Takes a heartbeat unless it is out of date. A report from before the logged recovery point would hide spans. */
     public boolean accept(Member member, Message.Heartbeat heartbeat) {
         Presence presence = of(member.term());
-        if (presence.failed
-                || heartbeat.serial() <= presence.serial
+        if (presence.failed) {
+            presence.ignoredUntilNanos = context.nanos() + presence.timeoutNanos;
+            return false;
+        }
+        if (heartbeat.serial() <= presence.serial
                 || heartbeat.report().recoveryPoint().commit()
                         < member.recoveryPoint().commit()) {
             return false;
@@ -238,6 +244,14 @@ public final class HeartbeatTracker {
     /** Whether it has reported, and goes on doing so. */
     public boolean isResponsive(Term term) {
         return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
+    }
+
+    /**
+     * Whether a member that is not responsive may run all the same. It may be busy, or have yet to find this leader. Or this leader has given
+     * up on it, and it has not noticed.
+     */
+    public boolean mayStillRun(Term term) {
+        return !isResponsive(term) && (!isSilent(term) || context.nanos() < of(term).ignoredUntilNanos);
     }
 
     /** Whether it has shown that it can commit, hears the leader, is not on probation, and has no trouble with its store, its disk or the way to an input. */

@@ -80,6 +80,7 @@ public final class JournalReplacer {
                             + obstacle().orElse("")));
         }
         Optional<Problem> lostOutputs = watch.loss()
+                .filter(_ -> watch.describeUnheardOwner().isEmpty())
                 .flatMap(_ -> describeLostOutputs())
                 .map(loss -> OutputProblem.RESULTS_UNPUBLISHABLE
                         .of(topic, loss)
@@ -95,7 +96,7 @@ public final class JournalReplacer {
             return new Assessment.Refused(
                     watch.loss().get() + ". Create it again first; a controller that starts with --partitions does so");
         }
-        if (remedy.goBack() && describeLostState().isPresent()) {
+        if (remedy.goBack() && watch.describeUnheardOwner().isEmpty() && describeLostState().isPresent()) {
             return assessGoingBack();
         }
         return describeLostState()
@@ -212,7 +213,7 @@ public final class JournalReplacer {
                         .map(what -> "But " + what)
                         .orElse("It waits for range " + epochState.range()
                                 + " to be saved to the store. If that lasts, start a new job from a savepoint"))
-                .or(() -> describeLostOutputs().map(what -> "But " + what))
+                .or(() -> describeLostOutputs().flatMap(_ -> describeLostState()).map(what -> "But " + what))
                 .or(() -> Optional.of("It waits until the results of earlier moves and failovers are published")
                         .filter(_ -> !state.outputs().isEmpty()))
                 .or(() -> state.savingUnderWay()
@@ -220,14 +221,14 @@ public final class JournalReplacer {
     }
 
     private Optional<String> describeLostState() {
-        return watch.findLostOwner()
-                .map(JournalReplacer::lostOwner)
+        return watch.describeUnheardOwner()
+                .or(() -> watch.findLostOwner().map(JournalReplacer::lostOwner))
                 .or(() -> watch.describeLeftInTheJournal().map(what -> "the " + what))
                 .or(this::describeLostOutputs);
     }
 
     private static String lostOwner(Member member) {
         return "the latest state of " + member.id() + " is only in that worker, which the controller does not hear."
-                + " If it still runs, restart the leading controller. If not, " + JournalWatch.GO_BACK;
+                + " If it is gone, " + JournalWatch.GO_BACK;
     }
 }

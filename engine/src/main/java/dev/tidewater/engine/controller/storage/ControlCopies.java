@@ -31,7 +31,7 @@ public final class ControlCopies {
     private static final Logger LOG = LoggerFactory.getLogger(ControlCopies.class);
     private static final WireFormat<ControlEvent.Restated> FORMAT =
             WireFormat.leveled(ControlEvent.Restated.class, 1, Map.of());
-    private static final Duration READ_BACK_INTERVAL = Duration.ofMinutes(1);
+    private static final Duration UPKEEP_INTERVAL = Duration.ofMinutes(1);
 
     /** The object that holds a copy. */
     record Stored(String name, long bytes) {}
@@ -39,6 +39,8 @@ public final class ControlCopies {
     private final LeaderContext context;
     private final ControlState state;
     private boolean outOfDate = true;
+    private boolean hasOldFallbacks;
+    private long copiedNanos;
     private long readBackNanos;
     private Optional<Stored> stored = Optional.empty();
     private Optional<ControlEvent.Restated> uploaded = Optional.empty();
@@ -49,11 +51,16 @@ public final class ControlCopies {
         this.readBackNanos = context.nanos();
     }
 
-    /** Some events come all the time, and a recovery can do without them. */
+    /**
+     * Some events come all the time, and a recovery can do without the latest. But a fallback must not get much older than the job's, or its
+     * range would repeat all that came since, from input that may have been deleted.
+     */
     public void onEvent(ControlEvent event) {
-        outOfDate |= !(event instanceof ControlEvent.Advanced
-                || event instanceof ControlEvent.StoreMarked
-                || event instanceof ControlEvent.FallbackMoved);
+        if (event instanceof ControlEvent.FallbackMoved) {
+            hasOldFallbacks = true;
+        } else {
+            outOfDate |= !(event instanceof ControlEvent.Advanced || event instanceof ControlEvent.StoreMarked);
+        }
     }
 
     /** The last copy that this leader has put in the store. A recovery finds that or a later one. */
@@ -75,7 +82,7 @@ public final class ControlCopies {
         expected.ifPresent(copy -> {
             if (listing.getOrDefault(copy.name(), -1L) != copy.bytes()) {
                 replace(copy);
-            } else if (context.nanos() - readBackNanos >= READ_BACK_INTERVAL.toNanos()) {
+            } else if (context.nanos() - readBackNanos >= UPKEEP_INTERVAL.toNanos()) {
                 readBack(copy);
             }
         });
@@ -151,6 +158,7 @@ public final class ControlCopies {
     }
 
     private void copyIfDue() {
+        outOfDate |= hasOldFallbacks && context.nanos() - copiedNanos >= UPKEEP_INTERVAL.toNanos();
         if (!outOfDate
                 || state.storeMarker().isEmpty()
                 || state.savingUnderWay().isPresent()
@@ -159,6 +167,8 @@ public final class ControlCopies {
             return;
         }
         outOfDate = false;
+        hasOldFallbacks = false;
+        copiedNanos = context.nanos();
         stored = Optional.empty();
         ControlEvent.Restated restated = state.restate();
         String prefix = prefixOf(state.layout().instance());

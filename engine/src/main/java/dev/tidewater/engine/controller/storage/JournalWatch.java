@@ -98,6 +98,18 @@ public final class JournalWatch {
                 .toList();
     }
 
+    /** Says what to do first if such a worker may only seem to be gone. To go back would repeat results that it still has the state of. */
+    public Optional<String> describeUnheardOwner() {
+        return state.members().stream()
+                .filter(member -> heartbeats.mayStillRun(member.term())
+                        && (state.epochStatesOf(member.term()).findAny().isPresent()
+                                || !state.outputs().ownedBy(member.term()).isEmpty()))
+                .findFirst()
+                .map(member -> heartbeats.isAlive(member.term())
+                        ? member.id() + " may still run, and has yet to report its state. Look again in a few seconds"
+                        : member.id() + " still runs, but its failover had begun. Restart the leading controller, and look again");
+    }
+
     /** The ranges whose last owner has stopped, and whose latest state no worker has taken up from the journal. */
     public List<EpochState> leftInTheJournal() {
         return state.epochStates().stream()
@@ -132,6 +144,10 @@ public final class JournalWatch {
     }
 
     private Problem wayOut() {
+        Optional<String> unheard = describeUnheardOwner();
+        if (unheard.isPresent()) {
+            return KafkaProblem.JOURNAL_LOST.of(topic, "Do not stop any worker. " + unheard.get());
+        }
         return findLostOwner()
                 .map(member -> "The latest state of " + member.id()
                         + " was only there and in that worker, which has not been heard from. If it is gone, "

@@ -52,6 +52,11 @@ final class TableReader<K, V> {
     private long offset;
     private boolean hasMetGaps;
     private long heardMillis;
+
+    /** Where the partition ended at the first read, and which leader served that. */
+    private long firstEnd;
+
+    private int firstEpoch;
     private Optional<Problem> pendingSchema = Optional.empty();
 
     TableReader(BroadcastTable<K, V> table, Partition partition, Ports ports, Owner<K, V> owner) {
@@ -104,8 +109,13 @@ final class TableReader<K, V> {
                         + " and lower the topic's max.compaction.lag.ms so that Kafka removes the record");
             case Result.Ok<Records> _
             when offset > 0 && ports.loop().wallMillis() - heardMillis > MAX_SILENCE_MILLIS -> owner.reload();
+            case Result.Ok<Records>(Records records) when mayLackOldTombstones(records) -> owner.reload();
             case Result.Ok<Records>(Records records) -> {
                 backoff.succeeded();
+                if (offset == 0) {
+                    firstEnd = records.endOffset();
+                    firstEpoch = records.servingEpoch();
+                }
                 heardMillis = ports.loop().wallMillis();
                 records.flaws().stream().filter(Records.Flaw::isRemoval).forEach(gap -> {
                     hasMetGaps = true;
@@ -114,6 +124,13 @@ final class TableReader<K, V> {
                 passOn(records, 0);
             }
         }
+    }
+
+    /** Each replica is compacted by itself, so this one may have lost the tombstone of a row that the first still had. */
+    private boolean mayLackOldTombstones(Records records) {
+        return offset > 0
+                && records.servingEpoch() != firstEpoch
+                && records.flaws().stream().anyMatch(flaw -> flaw.isRemoval() && flaw.from() < firstEnd);
     }
 
     private void passOn(Records records, int from) {

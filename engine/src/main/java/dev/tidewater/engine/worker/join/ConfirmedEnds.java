@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -136,7 +137,9 @@ public final class ConfirmedEnds implements InputProgress {
     long reachedMillis() {
         long lowest = Long.MAX_VALUE;
         for (Source each : sources) {
-            lowest = Math.min(lowest, each.ends.advanceTo(each.input.position()));
+            // A position in a tail that Kafka has lost is past ends whose records are unread. Only a read can tell.
+            boolean isInTheLog = each.input.reading() == RangeStatus.Reading.WELL;
+            lowest = Math.min(lowest, each.ends.advanceTo(isInTheLog ? each.input.position() : Long.MIN_VALUE));
         }
         return lowest;
     }
