@@ -8,7 +8,7 @@ Found in an outside test on real processes, where only 148 of 203 events beyond 
 **Cause.** `JobCall` compared the event with the range's watermark, which is the lowest of its partitions'.
 
 **Fix.** At feature level 2 it also compares the event with its `SourcePlace`. The late topic's reason gives that partition's watermark. This holds for tables too.
-A new partition's first records still [depend on when the growth was noticed](bug-ER1-erasure-without-a-sound-mark.md).
+A new partition's first records go by [the cut of the growth](../decisions/the-cut-of-a-growth.md).
 
 **Test.** All four cases of `LateAfterAGrowthTest` fail without the fix. They include a backlog and restarts. On real processes, with a quiet new partition, 304bd8cc0 set aside none of 203 such events, and the fix all of them.
 

@@ -5,7 +5,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
-- The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.
 
 **Remedies and upgrades**
 - If a journal loses its fence, the leader dies and the fenced worker commits on, an output may refuse that worker until its broker restarts.
@@ -30,7 +29,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
 - `savepoint copy` once ended with a `NullPointerException` on an S3 that was failing.
 - `HeldCorrections.takeOvertaken` reads a moved key's held cells again for each of its new records, as in [WV4](bug-WV4-quadratic-join-after-a-growth.md).
-- After `--recover-job`, an old fallback may need records that have been trimmed from a topic between stages.
 - A restore does not carry standing skips of timers, or of records between stages, so the job blocks there again.
 - librdkafka keeps a record for 300 s, but a job counts one as held up by an outage only within three minutes, and may ask after that.
 - Four runs with an outage of a broker had 1 to 11 events that saw a later broadcast row. The test's sender had probably been blocked after it noted the time.
@@ -40,7 +38,5 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After the fix of TY1 its script still had 22 of 2,708 events miss a change, against 0 and 8 on 304bd8cc0. They are probably BV6a's.
 - With `linger.ms=1000` and a crash, a checker counted 4 results that went back to an earlier row, and 2 on 304bd8cc0. That was not traced.
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
-- A `reset-input` that rewinds over processed records leaves `sentAfterMillis` too late, which may raise a needless question or give a later row.
 - An import may connect exported stages whose watermarks differ, and is not checked for a second reader that takes over an output.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
-- `journal-lost-with-worker` once suggested `--go-back` for a worker that was still running.

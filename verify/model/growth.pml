@@ -1,6 +1,6 @@
 // An input grows twice. Two producers send one key, and each learns of a growth when it pleases. The key's range reads it from up to
 // three partitions, and may fail over. The key may stay where it is, move on, or come back to the partition that it had left.
-// In some runs only one producer sends, and the range sends a mark of its progress to a join.
+// In some runs only one producer sends, and the range sends a mark of its progress to a join. cuts.pml has the watermarks.
 
 mtype = {
     waitForEarlier,        // without it: inOrder

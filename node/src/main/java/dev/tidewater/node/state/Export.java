@@ -154,6 +154,7 @@ final class Export {
             out.writeNumberField("grown_to", place.input().growths().getLast().partitions());
         }
         ExportedPast.write(place.input().past(), out);
+        ExportedPast.writeCuts(place.input().pendingCuts(), out);
         ExportedPast.writeBroadcast(part.broadcastPast(), out);
         ExportedPast.writeLoad(part.source(), out);
         out.writeArrayFieldStart("ahead");

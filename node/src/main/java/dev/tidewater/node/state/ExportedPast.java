@@ -1,5 +1,7 @@
 package dev.tidewater.node.state;
 
+import java.util.List;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -22,6 +24,8 @@ final class ExportedPast {
     private static final String JOIN_ORDER = "join_order";
     private static final String GAPS = "accepted_gaps";
     private static final String GAPS_ASKED = "accepted_gaps_at";
+
+    private static final String GROWTH_CUTS = "growth_cuts";
 
     private static final String UNREAD_SINCE = "unread_since";
     private static final String LOAD_END = "load_end";
@@ -46,13 +50,7 @@ final class ExportedPast {
             out.writeNumberField(EXPIRED_BEFORE, past.retention().get().expiredBeforeMillis());
         }
         if (past.acceptedGaps().isPresent()) {
-            out.writeArrayFieldStart(GAPS);
-            for (long end : past.acceptedGaps().get().ends()) {
-                out.writeStartObject();
-                out.writeNumberField("before", end);
-                out.writeEndObject();
-            }
-            out.writeEndArray();
+            writeEnds(GAPS, past.acceptedGaps().get().ends(), out);
             out.writeNumberField(GAPS_ASKED, past.acceptedGaps().get().askedMillis());
         }
     }
@@ -64,11 +62,40 @@ final class ExportedPast {
                 numberIn(line, KEPT).map(kept -> new TombstoneRetention(kept, line.number(EXPIRED_BEFORE))),
                 numberIn(line, GAPS_ASKED)
                         .map(asked -> new InputPast.AcceptedGaps(
-                                line.objects(GAPS)
-                                        .map(gap -> gap.number("before"))
-                                        .toList(),
+                                endsIn(line, GAPS),
                                 asked)),
                 line.optionalText(JOIN_ORDER).map(JoinOrder::named));
+    }
+
+    static void writeCuts(List<GrowthCut> cuts, JsonGenerator out) throws IOException {
+        if (cuts.isEmpty()) {
+            return;
+        }
+        out.writeArrayFieldStart(GROWTH_CUTS);
+        for (GrowthCut cut : cuts) {
+            out.writeStartObject();
+            writeEnds("ends", cut.ends(), out);
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+    }
+
+    static List<GrowthCut> readCuts(ExportLine line) {
+        return line.objects(GROWTH_CUTS).map(cut -> new GrowthCut(endsIn(cut, "ends"))).toList();
+    }
+
+    private static void writeEnds(String name, List<Long> ends, JsonGenerator out) throws IOException {
+        out.writeArrayFieldStart(name);
+        for (long end : ends) {
+            out.writeStartObject();
+            out.writeNumberField("before", end);
+            out.writeEndObject();
+        }
+        out.writeEndArray();
+    }
+
+    private static List<Long> endsIn(ExportLine line, String name) {
+        return line.objects(name).map(end -> end.number("before")).toList();
     }
 
     /** During a load the time holds only from the load's end on, so it has a name that an older import does not take. */

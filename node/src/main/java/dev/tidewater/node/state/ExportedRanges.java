@@ -76,7 +76,8 @@ final class ExportedRanges implements StartPositions {
         Optional<TopicId> id = topicIdIn(line);
         Savepoint.Input input = new Savepoint.Input(
                         stage.stage().name(), line.text("topic"), stage.stage().isInternal(), stage.partitions(), id)
-                .withPast(ExportedPast.read(line));
+                .withPast(ExportedPast.read(line))
+.withPendingCuts(ExportedPast.readCuts(line));
         if (!inputs.computeIfAbsent(input.stage(), _ -> input).equals(input)) {
             throw new IllegalArgumentException("another range of stage " + input.stage()
                     + " is of another topic, or differs in begun, load_start or its tombstones");

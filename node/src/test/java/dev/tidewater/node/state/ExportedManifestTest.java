@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.engine.keyspace.GrowthCut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.adapters.disk.LocalDisk;
@@ -70,6 +71,7 @@ class ExportedManifestTest {
             Map.entry("Publisher.marks", "an import has stopped no job"),
             Map.entry("Input.growths", "the exported offsets of a grown input are refused"),
             Map.entry("Checkpoint.added", "the exported offsets of a grown input are refused"),
+            Map.entry("SourcePosition.floor", "only an added source has one"),
             Map.entry("Checkpoint.epoch", "a restore numbers the epochs anew"),
             Map.entry("Checkpoint.layers", "the cells are written to new runs; see ImportTest"),
             Map.entry("Checkpoint.spans", "a savepoint has none"),
@@ -171,7 +173,8 @@ class ExportedManifestTest {
                 .withJoinOrder(Optional.of(JoinOrder.values()[0]));
         return new Savepoint.Input("in", "in", false, PARTITIONS, Optional.of(TOPIC))
                 .withVerdicts(List.of(verdict))
-                .withPast(past);
+                .withPast(past)
+.withPendingCuts(List.of(new GrowthCut(List.of(47L, 48L))));
     }
 
     private static Checkpoint plainPart(Range range) {

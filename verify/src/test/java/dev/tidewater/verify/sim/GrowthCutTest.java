@@ -31,17 +31,27 @@ class GrowthCutTest {
     @Nested
     class OneGrowth extends Staged {
         @ParameterizedTest
-        @ValueSource(strings = {"calm", "backlog", "new controllers"})
-        void aNewPartitionBeginsAtTheWatermarkThatItsHomeHadAtTheGrowth(String run) {
+        @ValueSource(booleans = {false, true})
+        void aNewPartitionBeginsAtTheWatermarkThatItsHomeHadAtTheGrowth(boolean isDown) {
             startOneWorker();
-            if (!run.equals("calm")) {
+            if (isDown) {
                 stopWorkers();
             }
             sendTo(0, "500");
             growTo(2);
-            if (run.equals("new controllers")) {
-                restart(cluster.controllers());
-            }
+            sendAroundTheCut();
+            startWorkers();
+
+            assertCounted(500L, 600L, 900L);
+        }
+
+        @Test
+        void theCutOutlastsTheLeaderThatSawIt() {
+            startOneWorker();
+            stopWorkers();
+            sendTo(0, "500");
+            growTo(2);
+            restart(cluster.controllers());
             sendAroundTheCut();
             startWorkers();
 
