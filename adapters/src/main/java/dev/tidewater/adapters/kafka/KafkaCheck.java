@@ -75,6 +75,9 @@ public final class KafkaCheck {
                 attempt(() -> checkExisting(topic));
             }
         }
+        if (Topics.hasTicks(job)) {
+            checkTicks(replicas);
+        }
         if (missing.containsAll(topics.outputsOf(job)) && !topics.outputsOf(job).isEmpty()) {
             this.<Optional<String>>ask(log::checkExpiry).flatMap(it -> it).ifPresent(objections::add);
         }
@@ -101,15 +104,39 @@ public final class KafkaCheck {
                 });
     }
 
+    /** The job runs without ticks, so what stands in their way is only a note. */
+    private void checkTicks(OptionalInt replicas) {
+        List<String> obstacles = new ArrayList<>();
+        try {
+            if (admin.missingOf(List.of(topics.ticks())).isEmpty()) {
+                lackOfRights(topics.ticks(), admin.rightsOn(topics.ticks())).ifPresent(obstacles::add);
+            } else {
+                TopicPlan plan = admin.planTicks(topics, replicas);
+                obstacles.addAll(plan.objections());
+                notes.addAll(plan.notes());
+                if (obstacles.isEmpty()) {
+                    notes.add("a controller will create " + topics.ticks() + " when it starts");
+                }
+            }
+        } catch (KafkaSetupException e) {
+            obstacles.add(String.valueOf(e.getMessage()));
+        }
+        obstacles.stream().map(topics::withoutTicks).forEach(notes::add);
+    }
+
+    private Optional<String> lackOfRights(String topic, Optional<Set<AclOperation>> rights) {
+        Set<AclOperation> lacking = rightsNeededOn(topic);
+        rights.ifPresentOrElse(lacking::removeAll, lacking::clear);
+        return lacking.isEmpty()
+                ? Optional.empty()
+                : Optional.of("the job's Kafka user needs %s on topic %s"
+                        .formatted(lacking.stream().map(AclOperation::name).collect(Collectors.joining(", ")), topic));
+    }
+
     private void checkExisting(String topic) {
         TopicUse use = topics.useOf(topic);
-        Set<AclOperation> lacking = rightsNeededOn(topic);
         Optional<Set<AclOperation>> rights = admin.rightsOn(topic);
-        rights.ifPresentOrElse(lacking::removeAll, lacking::clear);
-        if (!lacking.isEmpty()) {
-            objections.add("the job's Kafka user needs %s on topic %s"
-                    .formatted(lacking.stream().map(AclOperation::name).collect(Collectors.joining(", ")), topic));
-        }
+        lackOfRights(topic, rights).ifPresent(objections::add);
         if (rights.isPresent() && !rights.get().contains(DESCRIBE_CONFIGS)) {
             return;
         }
@@ -140,6 +167,9 @@ public final class KafkaCheck {
     private Set<AclOperation> rightsNeededOn(String topic) {
         if (topic.equals(topics.journal())) {
             return EnumSet.of(READ, WRITE, DELETE, ALTER, DESCRIBE_CONFIGS);
+        }
+        if (topics.useOf(topic) == TopicUse.TICKS) {
+            return EnumSet.of(READ, WRITE);
         }
         if (topics.useOf(topic) != TopicUse.EXTERNAL) {
             return EnumSet.of(READ, WRITE, DELETE, DESCRIBE_CONFIGS);

@@ -205,6 +205,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
+        io.submitAfterStep(() -> offsets.confirmPosition(partition, io.onLoop(then)));
+    }
+
+    @Override
     public Duration reconnectTime() {
         return KAFKA_RECONNECT_TIME;
     }

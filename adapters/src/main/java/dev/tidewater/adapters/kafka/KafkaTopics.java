@@ -135,6 +135,53 @@ public final class KafkaTopics implements AutoCloseable {
                 .toList();
     }
 
+    /**
+     * Creates the topic of ticks unless it exists, with as many replicas as the control log has. The job can run without it, so a refusal
+     * is only returned, as something that the operator should know.
+     */
+    public List<String> createTicks(Topics topics) {
+        try {
+            if (missingOf(List.of(topics.ticks())).isEmpty()) {
+                return List.of();
+            }
+            NewTopic wanted = ticksOf(topics, replicasOf(topics.control()));
+            TopicPlan plan = planTicks(wanted);
+            if (!plan.objections().isEmpty()) {
+                return List.of(topics.withoutTicks(String.join("; ", plan.objections())));
+            }
+            create(List.of(like(wanted, plan.asked())));
+            return plan.notes();
+        } catch (KafkaSetupException e) {
+            return List.of(topics.withoutTicks(String.valueOf(e.getMessage())));
+        }
+    }
+
+    /** What Kafka would make of a request for that topic. It creates nothing. */
+    TopicPlan planTicks(Topics topics, OptionalInt askedReplicas) {
+        boolean isNewJob = !missingOf(List.of(topics.control())).isEmpty();
+        return planTicks(ticksOf(topics, isNewJob ? replicasFor(askedReplicas) : replicasOf(topics.control())));
+    }
+
+    private TopicPlan planTicks(NewTopic wanted) {
+        return plan(wanted, TopicUse.TICKS, validate(List.of(wanted)));
+    }
+
+    private static NewTopic ticksOf(Topics topics, int replicas) {
+        return new NewTopic(topics.ticks(), 1, (short) replicas)
+                .configs(TopicSettings.forNewTopic(TopicUse.TICKS, replicas));
+    }
+
+    private int replicasFor(OptionalInt asked) {
+        return asked.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS);
+    }
+
+    private int replicasOf(String name) {
+        return describe(name).partitions().stream()
+                .mapToInt(partition -> partition.replicas().size())
+                .min()
+                .orElse(1);
+    }
+
     /** For each topic that does not exist, what Kafka would make of a request for it. It creates nothing. */
     Map<NewTopic, TopicPlan> planMissing(
             Topics topics,
@@ -152,7 +199,7 @@ public final class KafkaTopics implements AutoCloseable {
         if (missing.isEmpty()) {
             return Map.of();
         }
-        int replicas = askedReplicas.orElseGet(() -> isMeantToBeAlone() ? 1 : TopicSettings.SAFE_REPLICAS);
+        int replicas = replicasFor(askedReplicas);
         List<NewTopic> wanted = new ArrayList<>();
         missing.forEach((name, count) -> {
             Map<String, String> settings = new HashMap<>(TopicSettings.forNewTopic(topics.useOf(name), replicas));
@@ -267,11 +314,7 @@ public final class KafkaTopics implements AutoCloseable {
     }
 
     Optional<String> findUnsafe(String name, TopicUse use, Map<String, String> settings) {
-        int replicas = describe(name).partitions().stream()
-                .mapToInt(partition -> partition.replicas().size())
-                .min()
-                .orElse(1);
-        List<String> corrections = TopicSettings.corrections(use, settings, replicas);
+        List<String> corrections = TopicSettings.corrections(use, settings, replicasOf(name));
         return corrections.isEmpty() ? Optional.empty() : Optional.of(Topics.unsafe(name, corrections));
     }
 

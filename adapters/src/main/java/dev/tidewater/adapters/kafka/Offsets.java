@@ -57,6 +57,13 @@ final class Offsets {
         routes.find(partition, Answers.onOk(then, leader -> end(leader, routes.watching(then))));
     }
 
+    void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
+        routes.find(
+                partition,
+                Answers.onOk(
+                        then, leader -> end(leader, routes.watching(end -> then.accept(end.map(leader::positionAt))))));
+    }
+
     void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
         routes.find(partition, Answers.onOk(then, leader -> confirmedEnd(stableEnds, leader, routes.watching(then))));
     }

@@ -93,7 +93,7 @@ record TopicPlan(Map<String, String> asked, Map<String, String> expected, List<S
             boolean isSettled = value.equals(expected.get(name))
                     || UNREMARKABLE.contains(name)
                     || needs.stream().anyMatch(need -> need.startsWith(name + "="));
-            if (!isSettled && name.startsWith("message.timestamp.")) {
+            if (!isSettled && name.startsWith("message.timestamp.") && use != TopicUse.TICKS) {
                 needs.add(name + "=" + value);
             } else if (!isSettled) {
                 wishes.add(name + "=" + expected.getOrDefault(name, "its default") + " instead of " + value);

@@ -25,6 +25,9 @@ final class TopicSettings {
     /** Kafka's default, and what earlier versions gave the topics between stages. Any other limit is an operator's choice. */
     private static final String A_WEEK = Long.toString(Duration.ofDays(7).toMillis());
 
+    /** A week of two controllers' ticks for 32 busy partitions, or about ten hours for a thousand. */
+    private static final long TICKS_BYTES = 4L << 30;
+
     private static final String FOR_EVER = "-1";
 
     /** A running job keeps minutes of its journal and its control log. A stopped one is lost once they expire. */
@@ -51,6 +54,14 @@ final class TopicSettings {
             // set one.
             settings.put(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);
             settings.put(TopicConfig.RETENTION_BYTES_CONFIG, FOR_EVER);
+        }
+        if (use == TopicUse.TICKS) {
+            settings.put(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
+            settings.put(TopicConfig.RETENTION_MS_CONFIG, A_WEEK);
+            settings.put(TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(TICKS_BYTES));
+            settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
+            // So that a controller's clock can neither get ticks refused nor make them expire.
+            settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, TimestampType.LOG_APPEND_TIME.name);
         }
         settings.putAll(needed(use, replicas));
         if (use == TopicUse.COMMITS) {
@@ -109,6 +120,10 @@ final class TopicSettings {
 
     private static Map<String, String> needed(TopicUse use, int replicas) {
         Map<String, String> settings = new TreeMap<>();
+        if (use == TopicUse.TICKS) {
+            // A tick that is lost or refused costs a gap, and is no reason to keep a job from running.
+            return settings;
+        }
         settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
         settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas));
         if (use != TopicUse.EXTERNAL) {

@@ -20,6 +20,7 @@ import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.storage.ControlRecovery;
 import dev.tidewater.engine.controller.storage.EarlierJobs;
 import dev.tidewater.engine.controller.storage.Site;
+import dev.tidewater.engine.controller.ticks.Ticker;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Lifetime;
@@ -64,6 +65,7 @@ public final class Controller {
     private final UnreachedPartitions unreached;
     private final StandbyHeartbeats heartbeats;
     private final Applicants applicants;
+    private final Ticker ticker;
     private Consumer<Boolean> onVetted = _ -> {};
     private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
     private Orders orders = Orders.NONE;
@@ -99,6 +101,7 @@ public final class Controller {
         this.unreached = new UnreachedPartitions(ports, settings);
         this.heartbeats = new StandbyHeartbeats(ports, settings);
         this.applicants = new Applicants(ports.loop(), settings, topics.job());
+        this.ticker = new Ticker(ports, settings, topics, job, exchange, this.controllers);
         this.obstacle = new Obstacle(ports.loop());
         this.client = new Client(ports.loop(), exchange, ports.random(), settings, controllers).knowing(job);
     }
@@ -180,6 +183,7 @@ public final class Controller {
 
     private void standBy() {
         leader = null;
+        ticker.standBy();
         waiting = Client.NOT_LEADING;
         exchange.handleWith(new RpcEndpoint.Handler() {
             /** It only ever says what it waits for, which a node that cannot reach Kafka either may hear too. */
@@ -222,6 +226,9 @@ public final class Controller {
                     @Override
                     public Optional<String> obstacleIn(ControlState state) {
                         offerer.follow(state);
+                        if (state.isCreated()) {
+                            ticker.follow(state.layout());
+                        }
                         Optional<String> unfitness = offerer.isAwaitedIn(state)
                                 ? ownCode.obstacleToLevelIn(state)
                                 : ownCode.obstacleIn(state);
@@ -277,8 +284,8 @@ public final class Controller {
             lifetime.end();
             standBy();
         });
-        LeaderContext context =
-                new LeaderContext(lifetime.ports(), settings, topics, job, exchange, state, decisions, obstacle);
+        LeaderContext context = new LeaderContext(
+                lifetime.ports(), settings, topics, job, exchange, state, decisions, obstacle, ticker);
         ControlRecovery.ifOrdered(
                 context, site, ownCode::obstacleIn, this::waitBecause, () -> begin(context, id, generation));
     }

@@ -184,6 +184,7 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
+        parts.onTick(() -> context.ticker().follow(state.layout())).reporting(context.ticker()::problems);
         parts.onStart(levels::start).onTick(levels::tick);
     }
 
@@ -273,6 +274,7 @@ final class Leader implements RpcEndpoint.Handler {
             }
             case Request.Describe _ -> replies.describe(reply);
             case Request.DescribeLevels _ -> reply.accept(new Response.Levels(levels.own()));
+            case Request.ReadProgressClock _ -> reply.accept(new Response.ProgressTime(progressRelay.clockMillis()));
             case Request.Preview(Command command) ->
                 replies.preview(new Response.Decided(planning.preview(command)), reply);
             case Request.Observe(long lastMillis) -> replies.observe(lastMillis, reply);

@@ -15,8 +15,12 @@ final class ProgressRelay {
 
     ProgressRelay(LeaderContext context) {
         this.context = context;
-        this.clock = new ProgressClock(context.ports().loop()::wallMillis, context::nanos);
+        this.clock = context.ticker().lead();
         this.wantedUntilNanos = context.nanos();
+    }
+
+    long clockMillis() {
+        return clock.earliestMillis();
     }
 
     void onWanted(Message.ProgressWanted wish) {

@@ -47,6 +47,9 @@ public interface InputLog {
     /** The end that {@link JournalLog#extent} would find, for callers that ask in every round. The calls of one step share their requests. */
     void confirmEnd(Partition partition, Consumer<Result<Long>> then);
 
+    /** The same with the topic's id, and the epoch of the leader that gave the end. No record of a later epoch had been acknowledged before this call. */
+    void confirmPosition(Partition partition, Consumer<Result<Position>> then);
+
     /** How far a reader can come just now. That is the end, or where the first transaction begins that is still open. */
     void findStableEnd(Partition partition, Consumer<Result<Long>> then);
 

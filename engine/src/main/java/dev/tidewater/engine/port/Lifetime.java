@@ -237,6 +237,11 @@ public final class Lifetime {
         }
 
         @Override
+        public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
+            outer.log().confirmPosition(partition, whileAlive(then));
+        }
+
+        @Override
         public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
             outer.log().idleExtent(partition, partitions, whileAlive(then));
         }

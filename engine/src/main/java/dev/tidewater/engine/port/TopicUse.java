@@ -5,6 +5,9 @@ public enum TopicUse {
     /** The control log or the journal. */
     COMMITS,
     BETWEEN_STAGES,
+
+    /** The record of the inputs' order. The job runs without it. */
+    TICKS,
     /** An input or an output, which belongs to the job's user. */
     EXTERNAL
 }

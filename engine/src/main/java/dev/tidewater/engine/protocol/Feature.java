@@ -28,6 +28,12 @@ public enum Feature {
     /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
     SOURCE_MARKS(2),
 
+    /**
+     * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
+     * then says when it arrived as well as when it was read, which an older build would misread.
+     */
+    TICKS(3),
+
     /** A record between stages may be the partial aggregate of several. An older build would take it for a bad record. */
     PARTIAL_AGGREGATES(1),
     /** A table loads the rows that lie on partitions which their keys had before the topic grew. */

@@ -176,6 +176,10 @@ public sealed interface Request {
     @Case(220)
     record DescribeLevels() implements OfController {}
 
+    /** A standby to the leader, for the times of its ticks. Answered with {@link Response.ProgressTime}. */
+    @Case(910)
+    record ReadProgressClock() implements OfController {}
+
     /** A dry run. Answered with {@link Response.Decided}. */
     @Case(13)
     record Preview(@Field(1) Command command) implements OfController {}

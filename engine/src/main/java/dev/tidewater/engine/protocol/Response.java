@@ -79,6 +79,9 @@ public sealed interface Response {
     @Case(220)
     record Levels(@Field(1) ControllerLevels levels) implements Response {}
 
+    @Case(910)
+    record ProgressTime(@Field(1) long millis) implements Response {}
+
     @Case(10)
     record Observed(@Field(1) Observation observation) implements Response {}
 

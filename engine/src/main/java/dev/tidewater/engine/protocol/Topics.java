@@ -14,7 +14,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * A job's own topics. Whoever starts the job creates them. None is compacted, and only those between stages expire.
+ * A job's own topics. Whoever starts the job creates them. None is compacted, and only the ticks and those between stages expire.
  *
  * @param prefix comes before the job's name in each of theirs
  */
@@ -44,6 +44,24 @@ public record Topics(String prefix, String job) {
     /** Has a partition for each worker. The controller adds more when they run out. */
     public String journal() {
         return prefix + job + ".journal";
+    }
+
+    /** Has one partition, and exists only if the job {@link #hasTicks}. */
+    public String ticks() {
+        return prefix + job + ".ticks";
+    }
+
+    /** Whether the order of two of a job's inputs can decide a result, so that its controllers record it. */
+    public static boolean hasTicks(Job definition) {
+        return !definition.broadcastTables().isEmpty()
+                || definition.stages().stream().anyMatch(stage -> stage.tableLookup() != null);
+    }
+
+    /** What to say if something keeps the job from writing or reading its ticks. */
+    public String withoutTicks(String why) {
+        return ("it cannot record the order of its inputs in topic %s, so a range that falls behind has only its records' timestamps to go by: %s."
+                        + " The topic needs one partition, and the job's Kafka user needs READ and WRITE on it. A controller creates it when it starts, if it may")
+                .formatted(ticks(), why);
     }
 
     /** Where its offsets are shown, unless the operator names another group. */
@@ -92,6 +110,9 @@ public record Topics(String prefix, String job) {
     public TopicUse useOf(String topic) {
         if (topic.equals(control()) || topic.equals(journal())) {
             return TopicUse.COMMITS;
+        }
+        if (topic.equals(ticks())) {
+            return TopicUse.TICKS;
         }
         return topic.startsWith(internal("")) ? TopicUse.BETWEEN_STAGES : TopicUse.EXTERNAL;
     }

@@ -45,6 +45,7 @@ import dev.tidewater.engine.worker.migration.TermContext;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
 import dev.tidewater.engine.worker.task.TaskContext;
+import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,6 +169,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 ports.loop(),
                 clock,
                 broadcasts,
+                InputOrder.of(ports, topics, job, layout.instance(), this::wake),
                 draft::maxRecordBytes);
         this.taskContext = new TaskContext(
                 termContext,

@@ -238,6 +238,7 @@ public final class Node {
                 stages.drops(),
                 stages.startsFor(config.job(), config.kafka()));
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
+        Services.prepareTicks(config);
         Optional<Origin> origin = origin();
         boolean isRecovered =
                 config.loaded().choice().inheritance().recoveredJob().isPresent();

@@ -166,6 +166,15 @@ public final class Services {
                         note -> LOG.warn("The job goes on, but {}", note)));
     }
 
+    /** It never keeps a controller from starting. A job of an earlier release gets the topic here, before its feature level rises. */
+    static void prepareTicks(NodeConfig config) {
+        if (Topics.hasTicks(config.job())) {
+            try (KafkaTopics kafka = KafkaTopics.connectPatiently(config.kafka().clientConfig())) {
+                kafka.createTicks(config.loaded().topics()).forEach(note -> LOG.warn("The job goes on, but {}", note));
+            }
+        }
+    }
+
     /**
      * No job may begin on an input that takes timestamps from the future, least of all from a savepoint, which leaves a backlog to
      * read. A job that exists already is better off running.

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller.log;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.controller.ticks.Ticker;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -25,9 +26,10 @@ public record LeaderContext(
         RpcEndpoint exchange,
         ControlState state,
         ControlLogWriter decisions,
-        Obstacle obstacle) {
+        Obstacle obstacle,
+        Ticker ticker) {
     public LeaderContext withPorts(Ports other) {
-        return new LeaderContext(other, settings, topics, job, exchange, state, decisions, obstacle);
+        return new LeaderContext(other, settings, topics, job, exchange, state, decisions, obstacle, ticker);
     }
 
     public long nanos() {

@@ -271,6 +271,11 @@ public class MemoryLog implements Log {
     }
 
     @Override
+    public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
+        answer(then, endOf(partition));
+    }
+
+    @Override
     public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
         confirmEnd(partition, then);
     }

@@ -14,5 +14,6 @@ public enum KafkaProblem implements ProblemCode {
     KAFKA_SLOW,
     KAFKA_THROTTLED,
     KAFKA_UNAVAILABLE,
+    TICKS_UNWRITTEN,
     TOPIC_SETTINGS_UNSAFE,
 }

@@ -19,7 +19,6 @@ import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.FutureRecords;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.KeyedTimer;
-import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RecordTimes;
 import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.TimeLeaps;
@@ -30,6 +29,7 @@ import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -59,6 +59,7 @@ public final class Stages {
     private final VersionLoads versionLoads;
     private final JobClock clock;
     private final Joins joins;
+    private final InputOrder order;
     private final BroadcastCopies broadcasts;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
@@ -73,18 +74,20 @@ public final class Stages {
             Loop loop,
             JobClock clock,
             BroadcastCopies broadcasts,
+            InputOrder order,
             IntUnaryOperator maxRecordBytes) {
         this.job = job;
         this.layout = layout;
         this.versionLoads = new VersionLoads(layout);
         this.clock = clock;
         this.broadcasts = broadcasts;
+        this.order = order;
         List<String> names = job.stages().stream().map(Stage::name).toList();
         if (!names.equals(layout.inputs().stream().map(JobTopology.Input::stage).toList())) {
             throw new IllegalStateException("this worker's job has the stages " + names
                     + ", which are not those of the running job. Run the same job on every node");
         }
-        this.joins = new Joins(job, layout, new ProgressClock(loop::wallMillis, loop::nanos), clock);
+        this.joins = new Joins(job, layout, order.clock(), clock);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
@@ -104,6 +107,10 @@ public final class Stages {
         call.placeBy(places);
         call.loadUntil(versionLoads);
         return call;
+    }
+
+    public InputOrder order() {
+        return order;
     }
 
     public VersionLoads versionLoads() {

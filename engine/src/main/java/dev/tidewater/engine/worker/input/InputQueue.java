@@ -297,6 +297,10 @@ public final class InputQueue implements RangeInput {
         return furthestRead() > offset;
     }
 
+    public boolean hasQueued(Records records) {
+        return shares.stream().anyMatch(share -> share.batch.records().equals(records));
+    }
+
     /** Whether it has read the record at this offset, and its position has yet to pass that. */
     public boolean hasQueued(long offset) {
         return position() <= offset && offset < readOffset;

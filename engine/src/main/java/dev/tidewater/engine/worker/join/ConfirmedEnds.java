@@ -1,8 +1,7 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.port.Log;
-import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -15,8 +14,11 @@ import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.ticks.InputOrder;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The progress of a range that reads one of the job's inputs. It has come to a time once it has reached an end of each of its sources that
@@ -34,6 +36,7 @@ public final class ConfirmedEnds implements InputProgress {
     private final ProgressClock clock;
     private final TimeOfDay timeOfDay;
     private final InputOutages outages;
+    private final RecordWindows windows;
     private final Optional<EndConfirmation> inherited;
 
     /** When a round first found the last question open. It counts from there, so that a pause of this worker is no outage of Kafka. */
@@ -43,7 +46,13 @@ public final class ConfirmedEnds implements InputProgress {
     private boolean isOwed;
     private long wantedMillis = WatermarkRule.NONE;
 
-    ConfirmedEnds(List<InputQueue> inputs, ProgressClock clock, TimeOfDay timeOfDay, Checkpoint start) {
+    ConfirmedEnds(
+            List<InputQueue> inputs,
+            InputOrder order,
+            Supplier<JobTopology> layout,
+            boolean needsCuts,
+            TimeOfDay timeOfDay,
+            Checkpoint start) {
         this.timeOfDay = timeOfDay;
         this.outages = new InputOutages(start.source().readEnds().stream()
                 .mapToInt(LeaderEpochEnd::leaderEpoch)
@@ -52,7 +61,8 @@ public final class ConfirmedEnds implements InputProgress {
         this.sources = inputs.stream()
                 .map(input -> new Source(input, new SteppedTime()))
                 .toList();
-        this.clock = clock;
+        this.clock = order.clock();
+        this.windows = new RecordWindows(order, layout, inputs, needsCuts, this::sentAfterMillis);
         this.inherited = start.source().confirmation();
     }
 
@@ -83,17 +93,22 @@ public final class ConfirmedEnds implements InputProgress {
             });
         }
         for (Source each : sources) {
-            Partition source = layout.source(each.input().range().partition());
-            ports.log().extent(source, answer -> {
+            int partition = each.input().range().partition();
+            ports.log().confirmPosition(layout.source(partition), answer -> {
                 openQuestions--;
-                if (answer instanceof Result.Ok<Log.Extent>(Log.Extent extent)) {
-                    each.ends.add(extent.end(), askedMillis);
+                if (answer instanceof Result.Ok<Position>(Position end)) {
+                    each.ends.add(end.offset(), askedMillis);
+                    windows.onConfirmed(partition, end, askedMillis);
                     onAnswer.run();
                 } else {
                     outages.onTrouble(timeOfDay.nowMillis());
                 }
             });
         }
+    }
+
+    public RecordWindows windows() {
+        return windows;
     }
 
     @Override

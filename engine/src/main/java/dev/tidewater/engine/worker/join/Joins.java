@@ -5,7 +5,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
@@ -20,6 +19,7 @@ import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -143,7 +143,7 @@ public final class Joins {
      *
      * @param sources the range's, with its home partition first
      */
-    public @Nullable InputProgress newProgress(List<InputQueue> sources, Checkpoint start, CoverageSink coverage) {
+    public @Nullable InputProgress newProgress(List<InputQueue> sources, Checkpoint start, InputOrder order) {
         InputQueue input = sources.getFirst();
         int number = topology.stageOf(input.range().partition());
         Stage<?, ?> stage = job.stages().get(number);
@@ -151,7 +151,7 @@ public final class Joins {
             return null;
         }
         if (!stage.isInternal()) {
-            return new ConfirmedEnds(sources, clock, timeOfDay, start);
+            return new ConfirmedEnds(sources, order, () -> topology, leadsToLookups(number), timeOfDay, start);
         }
         TableLookup<?, ?> lookup = stage.tableLookup();
         if (lookup == null || KeyGroups.isCutBy(input.range().slice())) {
@@ -161,7 +161,7 @@ public final class Joins {
                 input,
                 lookup,
                 clock,
-                coverage,
+                order.coverage(),
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
                 new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> orderOf(number)));

@@ -22,6 +22,7 @@ import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -55,6 +56,7 @@ final class CallWindow {
     private final @Nullable TimerForesight foresight;
     private final RangeKeys keys;
     private final @Nullable BroadcastGate broadcasts;
+    private final @Nullable RecordWindows windows;
     private final @Nullable RangeLookups lookups;
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
@@ -86,9 +88,11 @@ final class CallWindow {
             RangeKeys keys,
             UndeclaredStates.OfRange undeclared,
             @Nullable BroadcastGate broadcasts,
+            @Nullable RecordWindows windows,
             @Nullable RangeLookups lookups) {
         this.lookups = lookups;
         this.broadcasts = broadcasts;
+        this.windows = windows;
         this.undeclared = undeclared;
         this.partition = input.range().partition();
         this.running = taskContext.running();
@@ -398,7 +402,9 @@ final class CallWindow {
     }
 
     private boolean isAdmitted(InputBatch batch) {
-        return broadcasts == null || broadcasts.admitsEvent(batch.readNanos());
+        // Both are asked, so that their questions to Kafka go out together.
+        boolean hasWindows = windows == null || windows.admits(batch);
+        return (broadcasts == null || broadcasts.admitsEvent(batch.readNanos())) && hasWindows;
     }
 
     /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */

@@ -44,6 +44,7 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.MissedCounts;
 import dev.tidewater.engine.worker.input.PlacementWatch;
 import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinOrderException;
@@ -53,6 +54,7 @@ import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.StageMeter;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -95,6 +97,7 @@ public final class RangeProcessor {
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
+    private final @Nullable RecordWindows windows;
     private final BroadcastRecorder recorder;
     private final int[] nextHashes = new int[EVENTS_PER_CLOCK_READING];
 
@@ -140,6 +143,7 @@ public final class RangeProcessor {
         this.cache = state.cache();
         this.changes = new ChangedCells(cache, taskContext.draft());
         this.progress = progress;
+        this.windows = progress instanceof ConfirmedEnds ends ? ends.windows() : null;
         this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
         this.timers = layout.hasTimers(partition) || join != null
                 ? new RangeTimers(taskContext, start.range().slice(), cache, changes, join)
@@ -148,8 +152,8 @@ public final class RangeProcessor {
         this.placement = taskContext.inputs().placementOf(call.stage(), partition);
         this.undeclared = taskContext.stages().undeclaredIn(partition).ofRange(start.notes());
         this.broadcasts = taskContext.stages().broadcasts().newGate(call.stage(), loop.nanos());
-        this.window =
-                new CallWindow(taskContext, start.epoch(), input, cache, timers, keys, undeclared, broadcasts, lookups);
+        this.window = new CallWindow(
+                taskContext, start.epoch(), input, cache, timers, keys, undeclared, broadcasts, windows, lookups);
         this.recorder = new BroadcastRecorder(lookups);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.counted = start;
@@ -462,7 +466,7 @@ public final class RangeProcessor {
         if (window.awaited() != null) {
             return Optional.of(window.awaited() instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE);
         }
-        if (join != null && (input.isEmpty() ? join.holdsEvents() : headAwaitsTable())) {
+        if (input.isEmpty() ? join != null && join.holdsEvents() : headAwaitsTable()) {
             return Optional.of(Wait.TABLE);
         }
         if (broadcasts != null && (!input.isEmpty() || hasTimerDue()) && awaitsBroadcasts(input.isEmpty())) {
@@ -493,7 +497,8 @@ public final class RangeProcessor {
     }
 
     private boolean headAwaitsTable() {
-        return join != null && join.keepsHeadWaiting(loop.nanos(), taskContext.inputs());
+        return (join != null && join.keepsHeadWaiting(loop.nanos(), taskContext.inputs()))
+                || (windows != null && !windows.admits(input.headBatch(), input.headIndex()));
     }
 
     private boolean awaitsBroadcasts(boolean forTimer) {

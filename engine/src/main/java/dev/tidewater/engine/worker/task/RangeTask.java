@@ -414,7 +414,7 @@ public final class RangeTask implements Participant {
                 .newProgress(
                         merged == null ? List.of(input) : merged.queues().toList(),
                         start,
-                        taskContext.termContext().ports().witness());
+                        taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
         RangeLookups lookups = taskContext.stages().newLookups(start, progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);

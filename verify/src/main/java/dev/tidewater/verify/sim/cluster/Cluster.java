@@ -125,6 +125,7 @@ public final class Cluster {
         kafka.observe(new FalseAlarms(kafka));
         kafka.grow(TOPICS.control(), 1);
         kafka.grow(TOPICS.journal(), world.dice().between(1, 4));
+        kafka.grow(TOPICS.ticks(), 1);
         for (int i = 1; i <= scenario.controllers(); i++) {
             controllers.add(new Machine(world, "c" + i, null));
         }

@@ -215,6 +215,14 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
+        callConfirmed(
+                partition,
+                then,
+                (leader, answer) -> answer.accept(Result.ok(leader.end(kafka.idOf(partition.topic())))));
+    }
+
+    @Override
     public Duration reconnectTime() {
         return KAFKA_RECONNECT_TIME;
     }

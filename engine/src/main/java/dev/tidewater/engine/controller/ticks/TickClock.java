@@ -1,0 +1,104 @@
+package dev.tidewater.engine.controller.ticks;
+
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.Tick;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The job's {@link ProgressClock}, as one controller knows it. The leader has the clock that the workers follow. A standby only asks the
+ * leader, so that its own time of day can neither misdate a tick nor move the job's clock.
+ */
+final class TickClock {
+    /** A standby has taken over by then, unless it is cut off from a leader that lives and ticks. */
+    private static final int TIMEOUTS_PER_ANSWER = 5;
+
+    /** The clock shows a time between these. */
+    record Reading(long earliestMillis, long latestMillis) {}
+
+    /** The leader's clock showed a time at some moment between two of this machine's. */
+    private record Answer(long millis, long askedNanos, long answeredNanos) {}
+
+    private final Loop loop;
+    private final RpcEndpoint exchange;
+    private final List<Address> controllers;
+    private final Duration timeout;
+    private @Nullable ProgressClock own;
+    private @Nullable Answer answer;
+    private int likelyLeader;
+    private boolean isAsking;
+
+    TickClock(Loop loop, RpcEndpoint exchange, Settings settings, List<Address> controllers) {
+        this.loop = loop;
+        this.exchange = exchange;
+        this.controllers = controllers;
+        this.timeout = settings.failureTimeout();
+    }
+
+    /** The new leader's clock goes on from its predecessor's, unless its own time of day is later. */
+    ProgressClock lead() {
+        ProgressClock clock = new ProgressClock(loop::wallMillis, loop::nanos);
+        read().ifPresent(inherited -> clock.observe(inherited.earliestMillis()));
+        own = clock;
+        answer = null;
+        return clock;
+    }
+
+    void standBy() {
+        own = null;
+    }
+
+    boolean isLeading() {
+        return own != null;
+    }
+
+    /** Empty for a standby that has not heard a leader lately. */
+    Optional<Reading> read() {
+        if (own != null) {
+            long millis = own.earliestMillis();
+            return Optional.of(new Reading(millis, millis));
+        }
+        if (answer == null || loop.nanos() - answer.askedNanos() > TIMEOUTS_PER_ANSWER * timeout.toNanos()) {
+            return Optional.empty();
+        }
+        return Optional.of(new Reading(
+                answer.millis() + millisSince(answer.answeredNanos()),
+                answer.millis() + millisSince(answer.askedNanos()) + 1));
+    }
+
+    /** Does nothing for the leader, or while the last question is open. */
+    void askLeader() {
+        if (own != null || isAsking || controllers.isEmpty()) {
+            return;
+        }
+        isAsking = true;
+        long askedNanos = loop.nanos();
+        exchange.call(
+                controllers.get(likelyLeader),
+                "",
+                new Request.ReadProgressClock(),
+                Response.ProgressTime.class,
+                timeout,
+                result -> {
+                    isAsking = false;
+                    if (!(result instanceof Result.Ok<Response.ProgressTime>(Response.ProgressTime(long millis)))) {
+                        likelyLeader = (likelyLeader + 1) % controllers.size();
+                    } else if (loop.nanos() - askedNanos <= Tick.INTERVAL.toNanos()) {
+                        answer = new Answer(millis, askedNanos, loop.nanos());
+                    }
+                });
+    }
+
+    private long millisSince(long nanos) {
+        return Duration.ofNanos(loop.nanos() - nanos).toMillis();
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tidewater.engine.controller.ticks;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.time.ticks.Tick;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends one controller's ticks. Of a series with the same ends it writes the first two and the last, so an idle job writes nothing.
+ * The second shows that later records arrived after all that the first had, even if the last is never written.
+ *
+ * <p>No tick is sent twice, since one that came much later would be in the way of a search. A lost tick only widens a window.
+ */
+final class TickWriter {
+    private static final int MAX_APPENDS_IN_FLIGHT = 16;
+
+    /** Appends have failed since a time. */
+    record Trouble(long sinceNanos, String detail) {}
+
+    private final Ports ports;
+    private final Partition log;
+    private @Nullable Tick last;
+    private int repeats;
+    private int inFlight;
+    private Optional<Trouble> trouble = Optional.empty();
+
+    TickWriter(Ports ports, Partition log) {
+        this.ports = ports;
+        this.log = log;
+    }
+
+    void write(Tick tick) {
+        boolean isRepeat = last != null && tick.hasSameEnds(last);
+        if (!isRepeat && last != null && repeats > 1) {
+            append(last);
+        }
+        // While appends fail, the series begins again with each tick.
+        repeats = isRepeat && trouble.isEmpty() ? Math.min(repeats + 1, 2) : 0;
+        last = tick;
+        if (repeats <= 1) {
+            append(tick);
+        }
+    }
+
+    Optional<Trouble> trouble() {
+        return trouble;
+    }
+
+    private void append(Tick tick) {
+        if (inFlight == MAX_APPENDS_IN_FLIGHT) {
+            onFailure("its leader is slow to answer");
+            return;
+        }
+        inFlight++;
+        ports.log().append(log, Tick.FORMAT.encode(tick), result -> {
+            inFlight--;
+            switch (result) {
+                case Result.Ok<Long> _ -> trouble = Optional.empty();
+                case Result.Failed<Long> failed -> onFailure(failed.detail());
+            }
+        });
+    }
+
+    private void onFailure(String detail) {
+        long sinceNanos = trouble.map(Trouble::sinceNanos).orElse(ports.loop().nanos());
+        trouble = Optional.of(new Trouble(sinceNanos, detail));
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tidewater.engine.controller.ticks;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.problem.KafkaProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.EndPoller;
+import dev.tidewater.engine.time.ticks.Tick;
+import dev.tidewater.engine.time.ticks.TopicEnds;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Confirms the ends of a job's inputs once in each {@link Tick#INTERVAL}. It lasts as long as its controller, through every change of leader.
+ *
+ * <p>If the job has a join or a broadcast table, every controller polls the keyed inputs, then the tables, and writes a tick. Otherwise only the
+ * leader polls, and only the inputs with event time, for the {@linkplain #lastBeforeGrowth cut of a growth}.
+ */
+public final class Ticker {
+    /** An election in Kafka takes less. */
+    private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
+
+    private final Ports ports;
+    private final Topics topics;
+    private final boolean writesTicks;
+    private final TickClock clock;
+    private final TickWriter writer;
+    private final Map<String, EndPoller> inputs = new TreeMap<>();
+    private final List<EndPoller> tables;
+
+    /** By topic and by its number of partitions, the ends that came with the last denial that it had more. */
+    private final Map<String, TreeMap<Integer, TopicEnds>> denied = new TreeMap<>();
+
+    private String instance = "";
+    private boolean hasLevel;
+    private boolean isRunning;
+
+    public Ticker(
+            Ports ports, Settings settings, Topics topics, Job job, RpcEndpoint exchange, List<Address> controllers) {
+        this.ports = ports;
+        this.topics = topics;
+        this.writesTicks = Topics.hasTicks(job);
+        this.clock = new TickClock(ports.loop(), exchange, settings, controllers);
+        this.writer = new TickWriter(ports, new Partition(topics.ticks(), 0));
+        for (Stage<?, ?> stage : job.stages()) {
+            if (!stage.isInternal() && (writesTicks || stage.eventTime() != null)) {
+                inputs.put(stage.input(), new EndPoller(ports, stage.input()));
+            }
+        }
+        this.tables = EndPoller.ofTablesOf(job, ports);
+    }
+
+    /** Says that its controller leads from now on. Returns the clock that the workers are to follow. */
+    public ProgressClock lead() {
+        return clock.lead();
+    }
+
+    public void standBy() {
+        clock.standBy();
+    }
+
+    /** Is called again and again with what the control log says. */
+    public void follow(JobTopology layout) {
+        instance = layout.instance();
+        hasLevel = layout.has(Feature.TICKS);
+        if (!isRunning) {
+            tick();
+        }
+    }
+
+    /** Whether a topic is known to have more than this many partitions. */
+    public boolean hasOutgrown(String topic, int partitions) {
+        EndPoller poller = inputs.get(topic);
+        return poller != null && poller.leastPartitions() > partitions;
+    }
+
+    /** The ends that an input had before the brokers last denied that it has more than this many partitions, if this controller heard them do so. */
+    public Optional<TopicEnds> lastBeforeGrowth(String topic, int partitions) {
+        return Optional.ofNullable(denied.get(topic)).map(byCount -> byCount.get(partitions));
+    }
+
+    /** The same for each number of partitions that the topic is known to have left behind, oldest first. */
+    public List<TopicEnds> beforeGrowths(String topic) {
+        return denied.getOrDefault(topic, new TreeMap<>()).values().stream()
+                .filter(ends -> hasOutgrown(topic, ends.offsets().size()))
+                .toList();
+    }
+
+    public List<Problem> problems() {
+        return writer.trouble().stream()
+                .filter(trouble -> ports.loop().nanos() - trouble.sinceNanos() >= PATIENCE_NANOS)
+                .map(trouble -> KafkaProblem.TICKS_UNWRITTEN.of(
+                        topics.ticks(), "the job goes on, but " + topics.withoutTicks(trouble.detail())))
+                .toList();
+    }
+
+    private void tick() {
+        isRunning = hasLevel && !inputs.isEmpty() && (writesTicks || clock.isLeading());
+        if (!isRunning) {
+            return;
+        }
+        long dueNanos = ports.loop().nanos() + Tick.INTERVAL.toNanos();
+        clock.askLeader();
+        Optional<TickClock.Reading> asked = clock.read();
+        // In the other order a change could fall behind the cut, and the record that followed it still before the
+        // inputs' ends.
+        EndPoller.pollAll(
+                inputs.values(),
+                ends -> EndPoller.pollCut(tables, cut -> {
+                    ends.forEach(this::noteDenial);
+                    asked.filter(_ -> writesTicks).ifPresent(reading -> write(reading, ends, cut));
+                    ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
+                }));
+    }
+
+    private void noteDenial(TopicEnds ends) {
+        if (ends.deniesGrowth()) {
+            TreeMap<Integer, TopicEnds> byCount = denied.computeIfAbsent(ends.topic(), _ -> new TreeMap<>());
+            byCount.values().removeIf(earlier -> !earlier.topicId().equals(ends.topicId()));
+            byCount.put(ends.offsets().size(), ends);
+        }
+    }
+
+    private void write(TickClock.Reading asked, List<TopicEnds> ends, TableCut cut) {
+        clock.read()
+                .ifPresent(answered -> writer.write(new Tick(
+                        instance,
+                        asked.earliestMillis() - ProgressClock.TOLERANCE_MILLIS,
+                        answered.latestMillis() + ProgressClock.TOLERANCE_MILLIS,
+                        ends,
+                        cut)));
+    }
+}

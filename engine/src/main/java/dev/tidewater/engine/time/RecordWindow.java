@@ -1,0 +1,17 @@
+package dev.tidewater.engine.time;
+
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+
+/**
+ * When a record of one of the job's inputs reached Kafka: between the last confirmed end that lacked it and the first that had it. No
+ * sender's clock has a part in it. The times are those of the {@link ProgressClock}.
+ *
+ * <p>The cuts have no tables unless the record is on the way to a lookup. They also lack a table whose brokers did not answer in time.
+ *
+ * @param afterMillis Kafka had not acknowledged the record by this time. It is {@link WatermarkRule#NONE} if nothing is known
+ * @param byMillis Kafka had the record at this time
+ * @param isGap whether nobody saw the record arrive to within {@link SourceTime#PROMPT_MILLIS}
+ * @param cutBefore has only changes that Kafka had before it acknowledged the record
+ * @param cut has every change that Kafka had acknowledged when it took the record. Outside a gap it has none from after the window
+ */
+public record RecordWindow(long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut) {}

@@ -1,0 +1,55 @@
+package dev.tidewater.engine.time.ticks;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.WireFormat;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * One record of a job's topic of ticks. It states only facts about Kafka's logs, by topic id and leader epoch. So it stays true whichever
+ * controller wrote it and however late, and it needs no fence. The times are those of the {@link dev.tidewater.engine.time.ProgressClock}.
+ *
+ * @param instance the job's. An earlier job of the same name had another clock
+ * @param askedMillis nothing was asked before this time
+ * @param answeredMillis nothing was answered after this time
+ * @param inputs the ends of the keyed inputs
+ * @param cut the ends of the broadcast tables, which were asked for only when those of the inputs had been found
+ */
+public record Tick(
+        @Field(1) String instance,
+        @Field(2) long askedMillis,
+        @Field(3) long answeredMillis,
+        @Field(4) List<TopicEnds> inputs,
+        @Field(5) TableCut cut) {
+
+    public static final WireFormat<Tick> FORMAT = new WireFormat<>(Tick.class, 1);
+
+    /** Between two ticks of one controller. */
+    public static final Duration INTERVAL = Duration.ofMillis(100);
+
+    /** Whether Kafka had a record by {@link #answeredMillis}, and before the cut was asked for. */
+    public boolean has(Partition partition, long offset, int leaderEpoch) {
+        return inputs.stream().anyMatch(ends -> ends.has(partition, offset, leaderEpoch));
+    }
+
+    /** Whether Kafka had not acknowledged a record by {@link #askedMillis}. A tick may also say neither. */
+    public boolean lacks(Partition partition, long offset, int leaderEpoch) {
+        return inputs.stream().anyMatch(ends -> ends.lacks(partition, offset, leaderEpoch));
+    }
+
+    /** Only for a partition of which it {@link #has} some record. */
+    public long endOf(Partition partition) {
+        return inputs.stream()
+                .filter(ends -> ends.topic().equals(partition.topic()))
+                .findFirst()
+                .orElseThrow()
+                .offsets()
+                .get(partition.index());
+    }
+
+    public boolean hasSameEnds(Tick other) {
+        return instance.equals(other.instance) && inputs.equals(other.inputs) && cut.equals(other.cut);
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tidewater.engine.worker.ticks;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.CoverageSink;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.time.ProgressClock;
+
+/**
+ * What one term's ranges share to learn the order of the job's inputs. None of it asks Kafka anything until a range needs it.
+ *
+ * @param wake is run when a range that waits may go on
+ */
+public record InputOrder(ProgressClock clock, TableCuts cuts, TickPages ticks, CoverageSink coverage, Runnable wake) {
+    public static InputOrder of(Ports ports, Topics topics, Job job, String instance, Runnable wake) {
+        ProgressClock clock = new ProgressClock(ports.loop()::wallMillis, ports.loop()::nanos);
+        return new InputOrder(
+                clock,
+                new TableCuts(ports, job, clock, wake),
+                new TickPages(ports, new Partition(topics.ticks(), 0), instance),
+                ports.witness(),
+                wake);
+    }
+}

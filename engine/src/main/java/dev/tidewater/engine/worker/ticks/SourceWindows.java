@@ -1,0 +1,161 @@
+package dev.tidewater.engine.worker.ticks;
+
+import dev.tidewater.engine.port.CoverageMark;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Position;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The windows of one partition's records, for one range. Records that arrived between the same two ends share a window, which is found once. */
+final class SourceWindows {
+    private static final long NO_POLL = 0;
+
+    private record Span(long fromOffset, long untilOffset, RecordWindow window) {}
+
+    private final InputOrder order;
+    private final Partition partition;
+    private final boolean needsCuts;
+    private final LongSupplier position;
+    private final LongSupplier inheritedMillis;
+    private final SeenEnds ends = new SeenEnds();
+
+    /** They are as many as the records that the range has read and not processed, at most. */
+    private final TreeMap<Long, Span> spans = new TreeMap<>();
+
+    private @Nullable Span lastUsed;
+    private long keptFrom = Long.MAX_VALUE;
+    private long forgottenBefore = Long.MIN_VALUE;
+    private long lastPage = TickSearch.FROM_THE_END;
+    private boolean isSearching;
+
+    /** @param inheritedMillis the records from the position on had not been acknowledged by this time, as others have confirmed */
+    SourceWindows(
+            InputOrder order,
+            Partition partition,
+            boolean needsCuts,
+            LongSupplier position,
+            LongSupplier inheritedMillis) {
+        this.order = order;
+        this.partition = partition;
+        this.needsCuts = needsCuts;
+        this.position = position;
+        this.inheritedMillis = inheritedMillis;
+    }
+
+    void onConfirmed(Position end, long askedMillis) {
+        forget();
+        if (end.offset() <= forgottenBefore) {
+            ends.onNothingNew(askedMillis);
+        } else {
+            see(end.offset(), end.leaderEpoch(), askedMillis);
+        }
+    }
+
+    void keepFrom(long offset) {
+        keptFrom = offset;
+    }
+
+    /** @param readUntil the range has read up to here, all in this leader epoch */
+    @Nullable
+    RecordWindow find(long offset, int leaderEpoch, long readUntil) {
+        Span span = spanOf(offset);
+        if (span == null) {
+            if (ends.firstWith(readUntil - 1, leaderEpoch).isEmpty()) {
+                see(readUntil, leaderEpoch, WatermarkRule.NONE);
+            }
+            if (!isSearching) {
+                resolve(offset, leaderEpoch, readUntil);
+                span = spanOf(offset);
+            }
+        }
+        return span == null ? null : span.window();
+    }
+
+    /** Where the records end that share the window of one that has been found. */
+    long endOfWindowAt(long offset) {
+        Span span = spanOf(offset);
+        return span == null ? offset : span.untilOffset();
+    }
+
+    private @Nullable Span spanOf(long offset) {
+        if (lastUsed == null || offset < lastUsed.fromOffset() || offset >= lastUsed.untilOffset()) {
+            Map.Entry<Long, Span> entry = spans.floorEntry(offset);
+            lastUsed = entry != null && offset < entry.getValue().untilOffset() ? entry.getValue() : null;
+        }
+        return lastUsed;
+    }
+
+    private void see(long endOffset, int leaderEpoch, long askedMillis) {
+        long poll = needsCuts ? order.cuts().askSoon() : NO_POLL;
+        ends.add(new SeenEnds.End(
+                endOffset, leaderEpoch, askedMillis, order.clock().nowMillis(), poll));
+    }
+
+    private void resolve(long offset, int leaderEpoch, long readUntil) {
+        WindowBounds own = ownBounds(offset, leaderEpoch, readUntil);
+        if (own == null) {
+            return;
+        }
+        if (!own.isGap()) {
+            add(offset, own.untilOffset(), own.toWindow());
+            return;
+        }
+        isSearching = true;
+        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, lastPage, found -> {
+            isSearching = false;
+            lastPage = found.page();
+            WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
+            RecordWindow window = own.narrowedBy(needsCuts ? ticks : ticks.withoutCuts());
+            order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
+            add(offset, Math.min(own.untilOffset(), ticks.untilOffset()), window);
+            order.wake().run();
+        });
+    }
+
+    /** Null until the cut has been confirmed. */
+    private @Nullable WindowBounds ownBounds(long offset, int leaderEpoch, long readUntil) {
+        SeenEnds.End end = ends.firstWith(offset, leaderEpoch).orElseThrow();
+        TableCuts.Found found = needsCuts ? order.cuts().foundBy(end.poll()) : null;
+        if (needsCuts && found == null) {
+            return null;
+        }
+        long afterMillis = offset >= forgottenBefore ? ends.lackedMillis(offset, leaderEpoch) : WatermarkRule.NONE;
+        if (afterMillis == WatermarkRule.NONE && offset >= position.getAsLong()) {
+            afterMillis = inheritedMillis.getAsLong();
+        }
+        TableCut cutBefore = needsCuts ? order.cuts().lastBefore(afterMillis) : TableCut.NONE;
+        Map.Entry<Long, Span> earlier = spans.lowerEntry(offset);
+        if (earlier != null) {
+            // A partition that was silent for long has no tick nearby that lacked the record.
+            afterMillis = Math.max(afterMillis, earlier.getValue().window().afterMillis());
+            cutBefore = cutBefore.laterOf(earlier.getValue().window().cutBefore());
+        }
+        return new WindowBounds(
+                afterMillis,
+                end.answeredMillis(),
+                found == null ? end.answeredMillis() : Math.max(end.answeredMillis(), found.answeredMillis()),
+                cutBefore,
+                found == null ? TableCut.NONE : found.cut(),
+                Math.min(readUntil, end.offset()));
+    }
+
+    private void add(long offset, long untilOffset, RecordWindow window) {
+        Long next = spans.higherKey(offset);
+        spans.put(offset, new Span(offset, next == null ? untilOffset : Math.min(untilOffset, next), window));
+    }
+
+    /** It keeps the last window that the range has passed, for what that says of later records. */
+    private void forget() {
+        forgottenBefore = Math.max(forgottenBefore, Math.min(keptFrom, position.getAsLong()));
+        ends.forgetBefore(forgottenBefore);
+        Long last = spans.floorKey(forgottenBefore);
+        if (last != null) {
+            spans.headMap(last).clear();
+        }
+    }
+}

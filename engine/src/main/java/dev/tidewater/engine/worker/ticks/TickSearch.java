@@ -1,0 +1,102 @@
+package dev.tidewater.engine.worker.ticks;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.time.ticks.Tick;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Finds the ticks that were written around the arrival of one record. A partition's end rises along the topic, so it bisects by offsets and
+ * needs no clock. It first takes growing steps from where the last search ended, or from the topic's end, so the next record of a backlog
+ * costs one page, and the first record of a week's backlog a few dozen.
+ *
+ * <p>Ticks that are out of order, as a paused controller's, can lead it to other pages than the best. Those are still true, and give a wider window.
+ */
+final class TickSearch {
+    /** Stands for the topic's last page. */
+    static final long FROM_THE_END = Long.MAX_VALUE;
+
+    /** @param page where the next search may as well begin */
+    record Found(List<Tick> ticks, long page) {}
+
+    private final TickPages pages;
+    private final Partition partition;
+    private final long offset;
+    private final int leaderEpoch;
+    private final Consumer<Found> then;
+    private boolean isExtentFresh;
+
+    /** No tick up to the first of these pages has the record, and the second is the first known to have one. */
+    private long lacking;
+
+    private long having;
+    private long stride;
+
+    private TickSearch(TickPages pages, Partition partition, long offset, int leaderEpoch, Consumer<Found> then) {
+        this.pages = pages;
+        this.partition = partition;
+        this.offset = offset;
+        this.leaderEpoch = leaderEpoch;
+        this.then = then;
+    }
+
+    /** Answers once, and at once if all the pages that it needs are at hand. */
+    static void run(
+            TickPages pages, Partition partition, long offset, int leaderEpoch, long fromPage, Consumer<Found> then) {
+        TickSearch search = new TickSearch(pages, partition, offset, leaderEpoch, then);
+        if (fromPage == FROM_THE_END) {
+            search.beginAfresh();
+        } else {
+            search.begin(fromPage);
+        }
+    }
+
+    private void beginAfresh() {
+        isExtentFresh = true;
+        pages.refresh(() -> begin(FROM_THE_END));
+    }
+
+    private void begin(long fromPage) {
+        lacking = pages.firstPage() - 1;
+        having = pages.lastPage() + 1;
+        stride = 1;
+        probe(fromPage);
+    }
+
+    private void probe(long wish) {
+        if (having - lacking <= 1) {
+            onBoundary();
+            return;
+        }
+        long page = Math.clamp(wish, lacking + 1, having - 1);
+        pages.page(page, ticks -> {
+            boolean has = ticks.stream().anyMatch(tick -> tick.has(partition, offset, leaderEpoch));
+            having = has ? page : having;
+            lacking = has ? lacking : page;
+            long step = Math.min(stride, (having - lacking) / 2);
+            stride = Math.min(2 * stride, Integer.MAX_VALUE);
+            probe(has ? page - step : page + step);
+        });
+    }
+
+    private void onBoundary() {
+        if (having > pages.lastPage() && !isExtentFresh) {
+            beginAfresh();
+            return;
+        }
+        long last = Math.min(having, pages.lastPage());
+        collect(Math.max(pages.firstPage(), last - 1), last, new ArrayList<>());
+    }
+
+    private void collect(long page, long last, List<Tick> found) {
+        if (page > last) {
+            then.accept(new Found(found, last < pages.firstPage() ? FROM_THE_END : last));
+            return;
+        }
+        pages.page(page, ticks -> {
+            found.addAll(ticks);
+            collect(page + 1, last, found);
+        });
+    }
+}
