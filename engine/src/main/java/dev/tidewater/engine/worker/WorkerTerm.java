@@ -45,6 +45,7 @@ import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
 import dev.tidewater.engine.worker.task.TaskContext;
+import dev.tidewater.engine.worker.ticks.InputOrder;
 import dev.tidewater.engine.worker.term.TermContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,6 +180,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 ports.loop(),
                 clock,
                 broadcasts,
+                InputOrder.of(ports, topics, job, layout.instance(), this::wake),
                 draft::maxRecordBytes);
         this.taskContext = new TaskContext(
                 termContext,

@@ -29,7 +29,7 @@ final class GrowthCuts {
         }
         JobTopology.Input input = inputOf(stage);
         List<GrowthCut> cuts = List.copyOf(
-                loggedAnd(context.ticker().outgrown(input.topic()).stream(), input).values());
+                loggedAnd(context.ticker().beforeGrowths(input.topic()).stream(), input).values());
         if (!cuts.equals(input.state().pendingCuts())) {
             context.decisions().decide(new ControlEvent.InputChanged(stage, input.state().withPendingCuts(cuts)));
         }
