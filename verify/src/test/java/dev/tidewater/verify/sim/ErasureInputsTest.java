@@ -1,5 +1,9 @@
 package dev.tidewater.verify.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
@@ -49,6 +53,15 @@ class ErasureInputsTest {
 
             assertThat(problems()).isEmpty();
             assertThat(counts()).containsExactly(100L, 150L, 200L, 300L, 500L);
+        }
+
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void withACutTheyAreLateTooAndKeepTheOrderOfSending(boolean isDown) {
+            sendALateRecordAndMoveItsKeyWithout(isDown ? cluster::workers : List::of, 200, 150, 300);
+
+            assertThat(problems()).isEmpty();
+            assertThat(counts()).containsExactly(100L, 200L, 150L, 300L, 500L);
         }
 
         @Test
@@ -254,15 +267,20 @@ class ErasureInputsTest {
             return pipeline.job();
         }
 
+        /** With no controller the growth has no cut, so the new partition begins below the watermark that the late record met. */
         void sendALateRecordAndMoveItsKeyInAnOutage(long... laterTimes) {
+            sendALateRecordAndMoveItsKeyWithout(cluster::machines, laterTimes);
+        }
+
+        void sendALateRecordAndMoveItsKeyWithout(Supplier<List<Machine>> stopped, long... laterTimes) {
             startOneWorker();
             String moved = keyIn(1, 0);
-            cluster.workers().forEach(worker -> worker.kill());
+            stopped.get().forEach(Machine::kill);
             sendAll(keyIn(0, 0), 500);
             sendAll(moved, 100);
             grow();
             sendAll(moved, laterTimes);
-            cluster.workers().forEach(cluster::boot);
+            stopped.get().forEach(cluster::boot);
             closeAll();
         }
 

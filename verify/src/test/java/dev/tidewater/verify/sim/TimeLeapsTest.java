@@ -1,5 +1,7 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.verify.sim.world.Timeline;
+import dev.tidewater.engine.protocol.JobStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BadRecordException;
@@ -181,6 +183,41 @@ class TimeLeapsTest extends StagedTimes {
             follow("skip-record", false);
             assertPublished(1 + keys.size(), 0, 1);
         }
+    }
+
+    @Test
+    void aLeapIsNotSkippedWhileARangeThatMayHaveGoneByItHasNoOwner() {
+        start(TimeLeapsTest::job, 0);
+        int partition = spreadAPartition();
+        List<String> keys = keysOf(partition);
+        send(keys.getFirst(), now() - DAY);
+        runSeconds(2);
+        hostThatReadsNothing = hostsWith(partition).getFirst();
+        runSeconds(5);
+        send(keys.getFirst(), now());
+        runSeconds(5);
+        cluster.machines().stream()
+                .filter(machine -> !machine.host().equals(hostThatReadsNothing))
+                .forEach(Machine::losePower);
+        keys.forEach(key -> send(key, now() - DAY));
+        hostThatReadsNothing = "";
+        runSeconds(5);
+        cluster.controllers().forEach(cluster::boot);
+
+        Remedy skip = new Remedy.SkipRecord(CallSite.ofRecord("in", new Partition("in", partition), 1), true, true);
+        int advised = 0;
+        for (int tenths = 0; tenths < 300; tenths++) {
+            List<Result<JobStatus>> status = new ArrayList<>();
+            operator.client().status(status::add);
+            world.timeline().runFor(100 * Timeline.MILLIS);
+            if (status.toString().contains("event time leaps")) {
+                advised++;
+                operator.client().remedy(skip, true, _ -> {});
+            }
+        }
+
+        assertThat(advised).isPositive();
+        assertPublished(2, keys.size(), 0);
     }
 
     @Test

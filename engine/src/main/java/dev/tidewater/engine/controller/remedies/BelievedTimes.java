@@ -51,10 +51,18 @@ final class BelievedTimes {
     }
 
     Optional<Assessment> objectionTo(Remedy.SkipRecord skip) {
-        return skip.force() || !sites.isLeapQuestionedAt(skip.site())
-                ? Optional.empty()
-                : Optional.of(new Assessment.Refused(
-                        "the time of " + skip.site() + " would still move the watermark; add --force"));
+        CallSite site = skip.site();
+        if (!sites.isLeapQuestionedAt(site)) {
+            return Optional.empty();
+        }
+        if (!skip.force()) {
+            return Optional.of(
+                    new Assessment.Refused("the time of " + site + " would still move the watermark; add --force"));
+        }
+        return sites.mayLeapHaveBeenPassed(site)
+                ? Optional.of(new Assessment.Refused("another range may have gone by the time of " + site
+                        + ", and all must agree on which events are late. Look at the status again once each range of that partition has an owner"))
+                : Optional.empty();
     }
 
     boolean isSpent(Remedy.BelieveTime belief) {

@@ -64,9 +64,24 @@ final class Sites {
     }
 
     boolean isLeapQuestionedAt(CallSite site) {
+        return askersAbout(site).findAny().isPresent();
+    }
+
+    /** Whether a reader has gone by a leap that a range asks about, or has no owner at work that says where it is. */
+    boolean mayLeapHaveBeenPassed(CallSite site) {
+        return askersAbout(site).anyMatch(asker -> isPassedByAReader(asker.range().partition(), site))
+                || epochStatesAt(site)
+                        .anyMatch(epochState -> !heartbeats.isResponsive(epochState.owner())
+                                || heartbeats
+                                        .statusOf(epochState)
+                                        .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
+                                        .isEmpty());
+    }
+
+    private Stream<RangeStatus> askersAbout(CallSite site) {
         return epochStatesAt(site)
-                .flatMap(epochState -> heartbeats.statusOf(epochState).flatMap(Sites::questionedLeapOf).stream())
-                .anyMatch(site::equals);
+                .flatMap(epochState -> heartbeats.statusOf(epochState).stream())
+                .filter(range -> questionedLeapOf(range).equals(Optional.of(site)));
     }
 
     Stream<EpochState> epochStatesPast(CallSite site) {

@@ -1,0 +1,38 @@
+# The cut of a growth
+
+## The problem
+A growth moves keys to other partitions, and their first events there need a watermark to be judged by. They got the one that their range had when the job noticed the growth, which is lower in a backlog.
+So an erasure kept records that it dropped in calm ([ER1](../bugs/bug-ER1-erasure-without-a-sound-mark.md)), and timing decided which events were late ([LX3](../bugs/bug-LX3-keys-take-their-watermark-along.md)).
+Kafka does not record where in a partition a growth came. Only somebody who watches can.
+
+## What we chose
+The leader logs the ends that it had at its last denial of the growth. [The protocol](../../docs/protocol/inputs.md#the-cut-of-a-growth) has the rule.
+
+On real processes, 60 keys went from two partitions to three, and each then sent an event that lay between the old partitions' watermarks. By the rule 22 of those count.
+
+| run | 9d552cb60 counted | now |
+| --- | --- | --- |
+RESULTS
+
+The two parts gain separately. The partition's own watermark alone mends the calm run, and `isLateEvent()` alone a job with no late topic. The cut is what makes the backlogs agree with calm.
+
+## What we did not choose
+These were weighed against the code or in `verify/model/cuts.pml`, and not built.
+
+| option | why not |
+| --- | --- |
+| Log the cut with the growth. | A growth is proposed only when a worker has seen it. With the workers down, the cut would be in one leader's memory for the whole outage. The model loses it. |
+| Let the old epochs run up to the cut, and close there. | It needs no stored floor. But the whole stage would wait for its slowest or blocked range. |
+| Hold all of a range's sources at the cut until the last is there. | It needs no stored floor either, and was our first guess. At a second growth it deadlocks: the gate holds a later source until the home partition has passed the cut. The model shows that. |
+| Take the home partition's watermark at the cut. | From the second growth on, the home may be far ahead of the partition that the key leaves. Events that calm counts would be late. So the lowest of the earlier sources counts. |
+| Read the new source at once, and raise its watermarks afterwards. | `steppingAtMost` and the question about a leap measure from the watermark before, so they would still depend on timing. |
+| Take any reader's watermark for an old partition's. | An added source's may only be the floor from its own home. That would make another home's sound events late. |
+
+## What it costs
+The leader asks for the ends of each input with event time ten times a second, through the poller that writes ticks. It logs nothing until a topic grows.
+A range that is behind reads one batch of each source again at the cut. A new source waits for the cut, which is before the ends that its gate waits for anyway.
+
+## What remains
+- A range that keeps up may have gone by records from after the last poll, up to about 100 ms of them. One that is behind has not.
+- There is no cut if no controller led just before the growth, if that one died before it had logged the cut, or if the job starts from a savepoint from before the growth.
+- From the second growth on, a partition's own watermark is known only from readers that have risen above their floors. If the furthest has not, a late event may count.
