@@ -23,7 +23,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
 - [KN5's question](../../docs/time.md#one-wrong-time) may be asked of a sound, sparse backlog that has one straggler.
-- Just after `order-join` goes from arrival to stamps, an event may get a later row.
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
 - One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
@@ -38,7 +37,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A blocked range may keep both of a worker's loans for backlogs.
 - A plain `join` with sound clocks and transactional senders stopped once with `join-order`, under moves and kills on an overloaded machine. The cause may be the fix of JX3, or a starved sender.
 - After the fix of TY1 its script still had 22 of 2,708 events miss a change, against 0 and 8 on 304bd8cc0. They are probably BV6a's.
-- With `linger.ms=1000` and a crash, a checker counted 4 results that went back to an earlier row, and 2 on 304bd8cc0. That was not traced.
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
 - A `reset-input` that rewinds over processed records leaves `sentAfterMillis` too late, which may raise a needless question or give a later row.
 - An import may connect exported stages whose watermarks differ, and is not checked for a second reader that takes over an output.

@@ -154,9 +154,9 @@ public final class KeyedFlow<K, V> {
         Arrival emitted = both.inTimeOrder && arrival() == Arrival.MERGED ? Arrival.IN_TURN : arrival();
         Flow<K, R> joined = both.attach(claimed, operator, results, null, emitted);
         if (!both.inTimeOrder) {
-            joined.stage().lookUp(operator.asLookup(startAfter(changes.route)));
+            joined.stage().lookUp(operator.asLookup(startAfter(changes.route), route.keepsSourceKey()));
         }
-        joined.stage().joinsStreamFrom(senders());
+        joined.stage().joinsStreamFrom(route);
         return joined;
     }
 
@@ -270,7 +270,7 @@ public final class KeyedFlow<K, V> {
             stage.builder().erasingFunctionsTimers();
         }
         senders().forEach(StagePlan::leadToErasure);
-        stage.joinsStreamFrom(senders());
+        stage.joinsStreamFrom(route);
         return stage;
     }
 

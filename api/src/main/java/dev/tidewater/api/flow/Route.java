@@ -89,6 +89,13 @@ record Route<K, V>(
                         .allMatch(feed -> feed.keepsKey() && feed.stage().equals(stage));
     }
 
+    /** Whether all of a key's records come from that same key of one input. */
+    boolean keepsSourceKey() {
+        return feeds.size() == 1
+                && feeds.get(0).keepsKey()
+                && feeds.get(0).stage().keepsSourceKey();
+    }
+
     List<String> senders() {
         return feeds.stream().map(feed -> feed.stage().settings().name()).toList();
     }
@@ -130,6 +137,7 @@ record Route<K, V>(
             senders.add(feed.stage());
         }
         StagePlan<K, V> stage = pipeline.addStage(Job.reading(topic), senders);
+        stage.takeRecordsFrom(this);
         stage.input().add(stage.entering(entry, 0));
         return stage;
     }

@@ -4,6 +4,7 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.OnFailure;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
@@ -50,6 +51,7 @@ final class StagePlan<K, V> {
     private boolean leadsToErasure;
     private boolean hasChain;
     private boolean needsEveryRecord;
+    private boolean keepsSourceKey;
 
     StagePlan(Stage.Builder<K, V> builder, List<StagePlan<?, ?>> senders) {
         this.builder = builder;
@@ -137,9 +139,23 @@ final class StagePlan<K, V> {
         return senders.stream().mapToInt(sender -> sender.depth() + 1).max().orElse(0);
     }
 
-    /** Says that this stage begins with a join with a table, and which of its senders have the stream. */
-    void joinsStreamFrom(List<StagePlan<?, ?>> stream) {
-        senders.stream().filter(sender -> !stream.contains(sender)).forEach(onlyRows::add);
+    /** Says how the records that cause this stage's results reach it. */
+    void takeRecordsFrom(Route<?, ?> route) {
+        keepsSourceKey = route.keepsSourceKey();
+    }
+
+    /** See {@link Route#keepsSourceKey}. */
+    boolean keepsSourceKey() {
+        return senders.isEmpty() ? settings().partitioner() != Partitioner.NONE : keepsSourceKey;
+    }
+
+    /** Says that this stage begins with a join with a table, and which of its records are the stream. */
+    void joinsStreamFrom(Route<?, ?> stream) {
+        takeRecordsFrom(stream);
+        senders.stream()
+                .filter(sender ->
+                        stream.feeds().stream().noneMatch(feed -> feed.stage().equals(sender)))
+                .forEach(onlyRows::add);
     }
 
     /**

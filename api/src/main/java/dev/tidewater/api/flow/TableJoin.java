@@ -74,11 +74,16 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     }
 
     /** Lets the engine choose the version of the row that a record sees. */
-    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides) {
+    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides, boolean keepsArrivalOrder) {
         return new TableLookup<>() {
             @Override
             public TableLookup.Sides sides() {
                 return sides;
+            }
+
+            @Override
+            public boolean keepsArrivalOrder() {
+                return keepsArrivalOrder;
             }
 
             @Override

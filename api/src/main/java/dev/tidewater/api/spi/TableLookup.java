@@ -21,6 +21,11 @@ public interface TableLookup<K, V> {
 
     Sides sides();
 
+    /** Whether all of a key's events come from that same key of one input, and so reach the join in the order in which they reached Kafka. */
+    default boolean keepsArrivalOrder() {
+        return false;
+    }
+
     /** Whether an encoded value of the stage's input is a change of the table. */
     boolean isChange(byte[] bytes, int offset, int length);
 

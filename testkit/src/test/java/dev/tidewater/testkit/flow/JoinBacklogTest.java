@@ -217,7 +217,9 @@ class JoinBacklogTest {
                 .byKey();
     }
 
+    /** A replaced row is kept for three minutes. */
     private static void assertNothingIsKept(Rig rig) {
+        rig.harness.advance(Duration.ofMinutes(4));
         assertThat(rig.hasValue("j", "ann", "\1join")).isFalse();
     }
 

@@ -149,6 +149,80 @@ class JoinOrderTest extends StagedJoin {
     }
 
     @Test
+    void aJoinThatWentByArrivalHasTheRowOfAHeldEventWhenItComesToGoByStamps() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        produce(ROWS, 2, 0);
+        pass(30);
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
+        produce(INPUT, 0, 50_000);
+        pass(5);
+
+        assertHealthyWith(1L);
+    }
+
+    @Test
+    void itAlsoKnowsWhichRowsItDeletedMeanwhile() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        produce(ROWS, 2, 0);
+        pass(200);
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
+        produce(INPUT, 0, 220_000);
+        pass(5);
+
+        assertThat(laterResults()).isEmpty();
+        assertThat(problems().toString()).contains("no longer has the row");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChangeWithAnEarlierStampDoesNotCostAHeldEventItsRowBeforeTheJoinGoesByStamps(boolean wentByArrival) {
+        if (wentByArrival) {
+            order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        }
+        produce(ROWS, 2, 0);
+        pass(15);
+        produce(ROWS, 3, 17_000);
+        pass(1);
+        order(new Remedy.OrderJoin("joined", JoinOrder.STAMPS));
+        produce(INPUT, 0, 35_000);
+        produce(INPUT, 0, 0);
+        pass(5);
+
+        assertHealthyWith(1L, 3L);
+    }
+
+    /** The first event is known to be stamped too early, so it sees every change that may have come before it. */
+    @ParameterizedTest
+    @CsvSource({"ARRIVAL, 2", "STAMPS, 1"})
+    void byArrivalAKeyInABacklogDoesNotGoBackToAnEarlierRow(JoinOrder answer, long row) {
+        order(new Remedy.OrderJoin("joined", answer));
+        Runnable resume = worker().loop().pause();
+        pass(1);
+        produce(INPUT, 0, 5_000);
+        produce(INPUT, 0, 0);
+        pass(1);
+        produce(ROWS, 2, 0);
+        resume.run();
+        pass(30);
+
+        assertHealthyWith(row, row);
+    }
+
+    @Test
+    void byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        for (int row = 2; row <= 40; row++) {
+            produce(INPUT, 0, 1_000);
+            produce(INPUT, 0, 20);
+            world.timeline().runFor(row * MILLIS);
+            produce(ROWS, row, 0);
+            pass(1);
+        }
+
+        assertThat(laterResults()).hasSize(78).isSorted();
+    }
+
+    @Test
     void anAnswerForAStageWithNoJoinNamesThoseThatHaveOne() {
         assertThat(order(new Remedy.OrderJoin(ROWS, JoinOrder.STAMPS)).toString())
                 .contains("REFUSED", "[joined]");

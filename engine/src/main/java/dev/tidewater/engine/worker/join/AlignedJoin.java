@@ -96,8 +96,7 @@ public final class AlignedJoin<K, V> {
             throw JoinOrderException.rowIsGone(stage.name(), source.stampMillis());
         }
         Optional<byte[]> earlier = input != null && source.hasStamp() && summary.keepsRows()
-                ? new RowChoice(input.rule(), RowHistory.of(context), summary, source, streamMillis)
-                        .choose(stage.name(), this::presentRow)
+                ? chooseRow(input.rule(), source, streamMillis, summary)
                 : Optional.empty();
         if (input == null || earlier.isEmpty()) {
             stage.function().process(key, event, context);
@@ -105,6 +104,20 @@ public final class AlignedJoin<K, V> {
             input.onEarlierRowUsed();
             Objects.requireNonNull(stage.tableLookup()).join(key, event, decode(earlier.get()), context);
         }
+    }
+
+    /** Empty for the present row. By arrival, the changes that the event sees count as passed for those behind it, so that no key goes back. */
+    private Optional<byte[]> chooseRow(JoinRule rule, SourceTime event, long streamMillis, Summary summary) {
+        Optional<Map.Entry<Long, EarlierRow>> unseen = new RowChoice(
+                        rule, RowHistory.of(context), summary, event, streamMillis)
+                .choose(stage.name(), this::presentRow);
+        long seenUpToMillis = unseen.map(change -> change.getKey() - 1).orElse(summary.newestStampMillis());
+        if (seenUpToMillis > summary.passedStampMillis()
+                && rule.bindsLaterEvents(event)
+                && Objects.requireNonNull(stage.tableLookup()).keepsArrivalOrder()) {
+            store(summary.afterPassing(seenUpToMillis));
+        }
+        return unseen.map(change -> change.getValue().value());
     }
 
     private void hold(JoinInput input, SourceTime source, long offset, byte[] value, Summary summary) {
@@ -185,7 +198,7 @@ public final class AlignedJoin<K, V> {
         Predicate<EarlierRow> isNeeded = row -> input != null && input.rule().keptUntilMillis(row) >= sentAfterMillis;
         List<Map.Entry<Long, EarlierRow>> deleted = new ArrayList<>();
         Optional<EarlierRow> left = RowHistory.of(context).sweep(isNeeded, deleted::add);
-        if (input != null && !deleted.isEmpty() && !input.rule().goesBy(JoinOrder.ARRIVAL)) {
+        if (input != null && !deleted.isEmpty()) {
             noteForgotten(deleted, left);
         }
         if (input == null || left.isEmpty()) {

@@ -37,15 +37,22 @@ final class JoinRule {
 
     /**
      * The stream's progress up to which the row that a change has replaced is kept. An event that arrives after the change may still be
-     * stamped before it.
+     * stamped before it. A join by arrival keeps the row too, since it may be told to go by stamps at any time.
      */
     long keptUntilMillis(long replacedMillis, Stamper stamper) {
-        boolean stampsMayDecide = stamper != Stamper.OTHER && !goesBy(JoinOrder.ARRIVAL);
+        boolean stampsMayDecide = stamper != Stamper.OTHER;
         return replacedMillis + (stampsMayDecide ? SourceTime.LONGEST_DELIVERY.toMillis() : 0);
     }
 
     long keptUntilMillis(JoinState.EarlierRow row) {
         return keptUntilMillis(row.replacedMillis(), row.stamper());
+    }
+
+    /** Whether the events that arrive after this one must see every change that it sees. By stamps they need not, and a broker's stamps see to it. */
+    boolean bindsLaterEvents(SourceTime event) {
+        return goesBy(JoinOrder.ARRIVAL)
+                && (event.stamper() == Stamper.SENDER || event.stamper() == Stamper.HELD_UP)
+                && !isBackfill(event);
     }
 
     /** It spares most events a look at {@link JoinState#FORGOTTEN}. */

@@ -37,21 +37,21 @@ final class RowChoice {
     }
 
     /**
-     * Empty if the event sees the present row.
+     * The first change that the event does not see, with the row before it. It is empty if the event sees the present row.
      *
      * @throws JoinOrderException if a dispute decides between different rows, and no operator has said what to go by
      */
-    Optional<byte[]> choose(String stage, Supplier<byte[]> presentRow) {
+    Optional<Map.Entry<Long, EarlierRow>> choose(String stage, Supplier<byte[]> presentRow) {
         if (rule.goesBy(JoinOrder.STAMPS) || isExplained(event.stamper())) {
-            return rowWith(this::seesByStamps);
+            return firstUnseen(this::seesByStamps);
         }
-        Optional<byte[]> byArrival = rowByArrival();
+        Optional<Map.Entry<Long, EarlierRow>> byArrival = firstUnseenByArrival();
         if (hasMetDispute && !rule.goesBy(JoinOrder.ARRIVAL)) {
-            byte[] row = byArrival.orElseGet(presentRow);
-            byte[] byStamps = rowWith(this::seesByStamps).orElseGet(presentRow);
-            byte[] withoutDisputes = rowWith(
-                            change -> cameEarlier(change) ? seesByStamps(change) : seesUndisputed(change))
-                    .orElseGet(presentRow);
+            byte[] row = rowBefore(byArrival, presentRow);
+            byte[] byStamps = rowBefore(firstUnseen(this::seesByStamps), presentRow);
+            byte[] withoutDisputes = rowBefore(
+                    firstUnseen(change -> cameEarlier(change) ? seesByStamps(change) : seesUndisputed(change)),
+                    presentRow);
             if (!Arrays.equals(row, byStamps) && !Arrays.equals(row, withoutDisputes)) {
                 throw JoinOrderException.disputed(stage, event.stampMillis());
             }
@@ -59,19 +59,25 @@ final class RowChoice {
         return byArrival;
     }
 
-    private Optional<byte[]> rowByArrival() {
+    private static byte[] rowBefore(Optional<Map.Entry<Long, EarlierRow>> unseen, Supplier<byte[]> presentRow) {
+        return unseen.map(change -> change.getValue().value()).orElseGet(presentRow);
+    }
+
+    private Optional<Map.Entry<Long, EarlierRow>> firstUnseenByArrival() {
         boolean missesOlderStamps = rule.mayHaveChangesAfter(event)
                 && history.lastUpTo(event.stampMillis()).filter(this::cameLater).isPresent();
-        return rowAfter(missesOlderStamps ? -1 : event.stampMillis(), this::seesByArrival);
+        long passedMillis = rule.goesBy(JoinOrder.ARRIVAL) ? summary.passedStampMillis() : -1;
+        return firstUnseenAfter(
+                Math.max(passedMillis, missesOlderStamps ? -1 : event.stampMillis()), this::seesByArrival);
     }
 
-    private Optional<byte[]> rowWith(Predicate<Map.Entry<Long, EarlierRow>> sees) {
-        return rowAfter(event.stampMillis(), sees);
+    private Optional<Map.Entry<Long, EarlierRow>> firstUnseen(Predicate<Map.Entry<Long, EarlierRow>> sees) {
+        return firstUnseenAfter(event.stampMillis(), sees);
     }
 
-    private Optional<byte[]> rowAfter(long seenUpToMillis, Predicate<Map.Entry<Long, EarlierRow>> sees) {
-        return history.firstUnseen(seenUpToMillis, summary.newestStampMillis(), sees)
-                .map(EarlierRow::value);
+    private Optional<Map.Entry<Long, EarlierRow>> firstUnseenAfter(
+            long seenUpToMillis, Predicate<Map.Entry<Long, EarlierRow>> sees) {
+        return history.firstUnseen(seenUpToMillis, summary.newestStampMillis(), sees);
     }
 
     private boolean seesByStamps(Map.Entry<Long, EarlierRow> change) {

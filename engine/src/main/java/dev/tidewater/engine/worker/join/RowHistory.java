@@ -31,13 +31,19 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
     /**
      * Notes a change that may not be. Whoever sees the changes with later stamps sees this one on top, so it takes their place.
      *
-     * @param isPast which of them every event still to come arrived after. That says nothing about this one, so they are only deleted
+     * @param isPast which of them every event still to come arrived after. That says nothing about this one, so they go just before it.
+     *     An event that was held up may yet need the row that they replaced, if the join comes to go by stamps
      * @return false if it has taken no change's place
      */
     boolean supersedeFrom(long stampMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isPast) {
-        Optional<EarlierRow> oldest = firstUnseen(stampMillis - 1, newestStampMillis, isPast);
+        Optional<Map.Entry<Long, EarlierRow>> past =
+                changesAfter(stampMillis - 1).first().filter(isPast);
+        Optional<Map.Entry<Long, EarlierRow>> oldest = firstUnseen(stampMillis - 1, newestStampMillis, isPast);
         rows.removeRange(stampMillis, null);
-        oldest.ifPresent(row -> rows.put(stampMillis, row));
+        if (past.isPresent() && stampMillis > 0 && rows.get(stampMillis - 1) == null) {
+            rows.put(stampMillis - 1, past.get().getValue());
+        }
+        oldest.ifPresent(change -> rows.put(stampMillis, change.getValue()));
         return oldest.isPresent();
     }
 
@@ -47,24 +53,24 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
                 .first();
     }
 
-    /** The row before the first change that is stamped after a time and is not seen. It is empty if all of those are seen. */
-    Optional<EarlierRow> firstUnseen(
+    /** The first change that is stamped after a time and is not seen. It is empty if all of those are seen. */
+    Optional<Map.Entry<Long, EarlierRow>> firstUnseen(
             long afterMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isSeen) {
         // Those that are seen come first. There may be any number, so they are passed by halves.
-        Optional<EarlierRow> seen = Optional.empty();
+        Optional<Map.Entry<Long, EarlierRow>> unseen = Optional.empty();
         long low = afterMillis;
         long high = newestStampMillis;
         for (long after = low; low < high; after = low + (high - low) / 2) {
             Optional<Map.Entry<Long, EarlierRow>> next =
                     rows.scan(after + 1, null).first();
             if (next.isEmpty() || !isSeen.test(next.get())) {
-                seen = next.map(Map.Entry::getValue);
+                unseen = next;
                 high = after;
             } else {
                 low = next.get().getKey();
             }
         }
-        return seen;
+        return unseen;
     }
 
     Optional<EarlierRow> firstAfter(long stampMillis) {
