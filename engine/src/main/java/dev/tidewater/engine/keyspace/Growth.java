@@ -1,10 +1,10 @@
 package dev.tidewater.engine.keyspace;
 
-import java.util.Optional;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 
@@ -76,10 +76,12 @@ public record Growth(
     /** With its starts and its cut in one partition changed. */
     public Growth withOffsetsIn(int partition, LongUnaryOperator change) {
         return startingAt(starts.stream()
-                .map(start -> start.partition == partition
-                        ? new Start(partition, start.fromHash, change.applyAsLong(start.offset), start.watermark)
-                        : start)
-                .toList()).withCut(cut.map(it -> it.withEndOf(partition, change)));
+                        .map(start -> start.partition == partition
+                                ? new Start(
+                                        partition, start.fromHash, change.applyAsLong(start.offset), start.watermark)
+                                : start)
+                        .toList())
+                .withCut(cut.map(it -> it.withEndOf(partition, change)));
     }
 
     /** Every range has passed its starts, so one for each partition will do. */

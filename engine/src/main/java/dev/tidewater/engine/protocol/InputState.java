@@ -1,8 +1,8 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
@@ -64,7 +64,7 @@ public record InputState(
                 0,
                 0,
                 Optional.empty(),
- List.of());
+                List.of());
     }
 
     /** An offset in one partition. */
@@ -253,7 +253,8 @@ public record InputState(
                     growths,
                     countsKnownUpTo,
                     countUsedByAll,
-                    recordedPast, pendingCuts);
+                    recordedPast,
+                    pendingCuts);
         }
     }
 }

@@ -1,8 +1,7 @@
 package dev.tidewater.node.state;
 
-import java.util.List;
-import dev.tidewater.engine.keyspace.GrowthCut;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
@@ -13,6 +12,7 @@ import dev.tidewater.engine.storage.checkpoint.TombstoneRetention;
 import dev.tidewater.engine.wire.MalformedException;
 import java.io.IOException;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 
 /** An {@link InputPast} as fields of each range of its stage. So are a range's own notes about its tables. */
@@ -60,10 +60,7 @@ final class ExportedPast {
                 line.optionalFlag(BEGUN),
                 numberIn(line, LOAD_START),
                 numberIn(line, KEPT).map(kept -> new TombstoneRetention(kept, line.number(EXPIRED_BEFORE))),
-                numberIn(line, GAPS_ASKED)
-                        .map(asked -> new InputPast.AcceptedGaps(
-                                endsIn(line, GAPS),
-                                asked)),
+                numberIn(line, GAPS_ASKED).map(asked -> new InputPast.AcceptedGaps(endsIn(line, GAPS), asked)),
                 line.optionalText(JOIN_ORDER).map(JoinOrder::named));
     }
 
@@ -81,7 +78,9 @@ final class ExportedPast {
     }
 
     static List<GrowthCut> readCuts(ExportLine line) {
-        return line.objects(GROWTH_CUTS).map(cut -> new GrowthCut(endsIn(cut, "ends"))).toList();
+        return line.objects(GROWTH_CUTS)
+                .map(cut -> new GrowthCut(endsIn(cut, "ends")))
+                .toList();
     }
 
     private static void writeEnds(String name, List<Long> ends, JsonGenerator out) throws IOException {

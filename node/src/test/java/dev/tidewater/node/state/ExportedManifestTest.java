@@ -1,6 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.engine.keyspace.GrowthCut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.adapters.disk.LocalDisk;
@@ -11,6 +10,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.fuzz.Specimens;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
@@ -174,7 +174,7 @@ class ExportedManifestTest {
         return new Savepoint.Input("in", "in", false, PARTITIONS, Optional.of(TOPIC))
                 .withVerdicts(List.of(verdict))
                 .withPast(past)
-.withPendingCuts(List.of(new GrowthCut(List.of(47L, 48L))));
+                .withPendingCuts(List.of(new GrowthCut(List.of(47L, 48L))));
     }
 
     private static Checkpoint plainPart(Range range) {

@@ -43,16 +43,17 @@ class BroadcastElectionTest extends StagedPrices {
     }
 
     private Log electingAfterTheFirstRead(Machine machine, Log log) {
-        return (Log) Proxy.newProxyInstance(Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, args) -> {
-            if (!hasElected
-                    && cluster.workers().contains(machine)
-                    && method.getName().equals("read")
-                    && ((Partition) args[0]).topic().equals(ROWS)
-                    && (long) args[1] > 0) {
-                hasElected = true;
-                only(ROWS).electCleanedReplica(Long.MAX_VALUE);
-            }
-            return method.invoke(log, args);
-        });
+        return (Log) Proxy.newProxyInstance(
+                Log.class.getClassLoader(), new Class<?>[] {Log.class}, (_, method, args) -> {
+                    if (!hasElected
+                            && cluster.workers().contains(machine)
+                            && method.getName().equals("read")
+                            && ((Partition) args[0]).topic().equals(ROWS)
+                            && (long) args[1] > 0) {
+                        hasElected = true;
+                        only(ROWS).electCleanedReplica(Long.MAX_VALUE);
+                    }
+                    return method.invoke(log, args);
+                });
     }
 }

@@ -1,9 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tidewater.verify.sim.cluster.Machine;
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
@@ -15,13 +11,17 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erasure's inputs grow or are compacted. An event is its own time, and is a result unless it is dropped. */
 class ErasureInputsTest {

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.ports.SimPartition;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimPartition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

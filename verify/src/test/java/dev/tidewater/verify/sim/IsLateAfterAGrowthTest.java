@@ -39,7 +39,8 @@ class IsLateAfterAGrowthTest {
     void aRecordThatIsRejectedMakesNoEventLate() {
         Sorter sorter = new Sorter(reading().deadLetters(StagedCounts.REJECTS), Context::isLateEvent);
 
-        assertThat(sorter.sortedInABacklog("100", "800 bad", "500", "300")).containsExactlyInAnyOrder(100L, -300L, 500L);
+        assertThat(sorter.sortedInABacklog("100", "800 bad", "500", "300"))
+                .containsExactlyInAnyOrder(100L, -300L, 500L);
     }
 
     private static Stage.Builder<String, String> reading() {

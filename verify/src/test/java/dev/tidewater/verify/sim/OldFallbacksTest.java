@@ -1,14 +1,12 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.protocol.Remedy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
-import dev.tidewater.engine.controller.storage.ControlCopies;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.cluster.Machine;
 import org.junit.jupiter.api.Test;
 
 /** Two stages pass numbers on. They keep no state, so no snapshot of theirs is ever collected. */

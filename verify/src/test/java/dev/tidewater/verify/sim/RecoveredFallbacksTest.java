@@ -2,10 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.controller.storage.ControlCopies;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;

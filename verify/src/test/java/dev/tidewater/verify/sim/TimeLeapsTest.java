@@ -1,7 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.engine.protocol.JobStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BadRecordException;
@@ -12,9 +10,11 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -215,6 +215,8 @@ class TimeLeapsTest extends StagedTimes {
                 operator.client().remedy(skip, true, _ -> {});
             }
         }
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(30);
 
         assertThat(advised).isPositive();
         assertPublished(2, keys.size(), 0);

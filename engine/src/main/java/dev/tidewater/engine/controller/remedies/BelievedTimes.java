@@ -60,8 +60,10 @@ final class BelievedTimes {
                     new Assessment.Refused("the time of " + site + " would still move the watermark; add --force"));
         }
         return sites.mayLeapHaveBeenPassed(site)
-                ? Optional.of(new Assessment.Refused("another range may have gone by the time of " + site
-                        + ", and all must agree on which events are late. Look at the status again once each range of that partition has an owner"))
+                ? Optional.of(
+                        new Assessment.Refused(
+                                "another range may have gone by the time of " + site
+                                        + ", and all must agree on which events are late. Look at the status again once each range of that partition has an owner"))
                 : Optional.empty();
     }
 

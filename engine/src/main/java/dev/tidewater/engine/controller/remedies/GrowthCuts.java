@@ -28,10 +28,11 @@ final class GrowthCuts {
             return;
         }
         JobTopology.Input input = inputOf(stage);
-        List<GrowthCut> cuts = List.copyOf(
-                loggedAnd(context.ticker().beforeGrowths(input.topic()).stream(), input).values());
+        List<GrowthCut> cuts = List.copyOf(loggedAnd(context.ticker().beforeGrowths(input.topic()).stream(), input)
+                .values());
         if (!cuts.equals(input.state().pendingCuts())) {
-            context.decisions().decide(new ControlEvent.InputChanged(stage, input.state().withPendingCuts(cuts)));
+            context.decisions()
+                    .decide(new ControlEvent.InputChanged(stage, input.state().withPendingCuts(cuts)));
         }
     }
 

@@ -322,7 +322,8 @@ public final class GrowthFollower {
                                     ids,
                                     history,
                                     firstBeyond(growths, growths.get(i).partitions()))
-                            : GrowthStarts.after(closings, ids, growths.get(i).cut().isPresent());
+                            : GrowthStarts.after(
+                                    closings, ids, growths.get(i).cut().isPresent());
                     started.set(i, growths.get(i).startingAt(starts));
                 }
             }

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.controller.remedies;
 
-import dev.tidewater.engine.storage.checkpoint.SourceFloor;
-import java.util.Optional;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.PartitionHistory;
@@ -10,10 +8,12 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.storage.checkpoint.SourceFloor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 
@@ -101,7 +101,8 @@ final class GrowthStarts {
             List<SlicePosition> readers = segments.stream()
                     .filter(segment -> segment.slice().contains(hash))
                     .toList();
-            long offset = readers.stream().mapToLong(SlicePosition::offset).max().orElseThrow();
+            long offset =
+                    readers.stream().mapToLong(SlicePosition::offset).max().orElseThrow();
             Optional<Long> watermark = readers.stream()
                     .map(SlicePosition::watermark)
                     .filter(millis -> withWatermarks && millis != Long.MIN_VALUE)

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.controller.remedies;
 
-import java.util.function.LongUnaryOperator;
-import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -11,6 +9,7 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.InputState;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -126,11 +126,15 @@ final class InputResets {
                         .map(verdict -> rewound(verdict, resets))
                         .toList(),
                 before.loadsVersions(),
-                before.growths().stream().map(growth -> rewound(growth, resets, Growth::withOffsetsIn)).toList(),
+                before.growths().stream()
+                        .map(growth -> rewound(growth, resets, Growth::withOffsetsIn))
+                        .toList(),
                 before.countsKnownUpTo(),
                 before.countUsedByAll(),
                 rewound(before.past(), resets).ifAny(),
- before.pendingCuts().stream().map(cut -> rewound(cut, resets, GrowthCut::withEndOf)).toList());
+                before.pendingCuts().stream()
+                        .map(cut -> rewound(cut, resets, GrowthCut::withEndOf))
+                        .toList());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(
                 resets.stream()

@@ -96,7 +96,9 @@ public final class JournalReplacer {
             return new Assessment.Refused(
                     watch.loss().get() + ". Create it again first; a controller that starts with --partitions does so");
         }
-        if (remedy.goBack() && watch.describeUnheardOwner().isEmpty() && describeLostState().isPresent()) {
+        if (remedy.goBack()
+                && watch.describeUnheardOwner().isEmpty()
+                && describeLostState().isPresent()) {
             return assessGoingBack();
         }
         return describeLostState()
@@ -213,7 +215,8 @@ public final class JournalReplacer {
                         .map(what -> "But " + what)
                         .orElse("It waits for range " + epochState.range()
                                 + " to be saved to the store. If that lasts, start a new job from a savepoint"))
-                .or(() -> describeLostOutputs().flatMap(_ -> describeLostState()).map(what -> "But " + what))
+                .or(() ->
+                        describeLostOutputs().flatMap(_ -> describeLostState()).map(what -> "But " + what))
                 .or(() -> Optional.of("It waits until the results of earlier moves and failovers are published")
                         .filter(_ -> !state.outputs().isEmpty()))
                 .or(() -> state.savingUnderWay()

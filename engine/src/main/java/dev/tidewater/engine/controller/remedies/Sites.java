@@ -69,7 +69,8 @@ final class Sites {
 
     /** Whether a reader has gone by a leap that a range asks about, or has no owner at work that says where it is. */
     boolean mayLeapHaveBeenPassed(CallSite site) {
-        return askersAbout(site).anyMatch(asker -> isPassedByAReader(asker.range().partition(), site))
+        return askersAbout(site)
+                        .anyMatch(asker -> isPassedByAReader(asker.range().partition(), site))
                 || epochStatesAt(site)
                         .anyMatch(epochState -> !heartbeats.isResponsive(epochState.owner())
                                 || heartbeats

@@ -1,11 +1,10 @@
 package dev.tidewater.engine.controller.savepoints;
 
-import java.util.stream.Stream;
-import dev.tidewater.engine.protocol.InputState;
-import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SourcePosition;
@@ -13,6 +12,7 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The topology of a job that is to start from a savepoint. At first each stage has as many homes as its topic has partitions. One that
@@ -58,7 +58,9 @@ public record KeptHomes(
                 .skip(growthsIn(parts, layout, stage).size())
                 .flatMap(growth -> growth.cut().stream())
                 .filter(cut -> !cut.equals(GrowthCut.UNSEEN));
-        return Stream.concat(followedSince, input.pendingCuts().stream()).distinct().toList();
+        return Stream.concat(followedSince, input.pendingCuts().stream())
+                .distinct()
+                .toList();
     }
 
     /** The job must have the savepoint's stages. */

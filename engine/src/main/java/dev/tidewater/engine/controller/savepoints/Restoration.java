@@ -64,7 +64,7 @@ public final class Restoration {
                             layout.inputs().get(i).state().verdicts(),
                             KeptHomes.growthsIn(parts, layout, i),
                             LoadedTables.pastToSave(job, layout, i).ifAny(),
- KeptHomes.cutsAfter(parts, layout, i));
+                            KeptHomes.cutsAfter(parts, layout, i));
                 })
                 .toList();
     }

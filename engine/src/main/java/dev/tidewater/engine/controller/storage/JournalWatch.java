@@ -105,9 +105,12 @@ public final class JournalWatch {
                         && (state.epochStatesOf(member.term()).findAny().isPresent()
                                 || !state.outputs().ownedBy(member.term()).isEmpty()))
                 .findFirst()
-                .map(member -> heartbeats.isAlive(member.term())
-                        ? member.id() + " may still run, and has yet to report its state. Look again in a few seconds"
-                        : member.id() + " still runs, but its failover had begun. Restart the leading controller, and look again");
+                .map(
+                        member -> heartbeats.isAlive(member.term())
+                                ? member.id()
+                                        + " may still run, and has yet to report its state. Look again in a few seconds"
+                                : member.id()
+                                        + " still runs, but its failover had begun. Restart the leading controller, and look again");
     }
 
     /** The ranges whose last owner has stopped, and whose latest state no worker has taken up from the journal. */

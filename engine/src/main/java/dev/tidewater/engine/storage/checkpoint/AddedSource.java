@@ -57,8 +57,9 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
     }
 
     AddedSource after(Advance advance) {
-        SourcePosition next =
-                position.advancedTo(advance.offset, advance.watermark).withReadEnds(advance.readEnds).withFloor(advance.floor);
+        SourcePosition next = position.advancedTo(advance.offset, advance.watermark)
+                .withReadEnds(advance.readEnds)
+                .withFloor(advance.floor);
         return new AddedSource(
                 source, advance.futureRecord.isEmpty() ? next : next.stoppingBefore(advance.futureRecord.stream()));
     }

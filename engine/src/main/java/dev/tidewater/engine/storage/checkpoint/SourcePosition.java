@@ -42,7 +42,16 @@ public record SourcePosition(
     /** At offsets that nobody has read up to. */
     public static SourcePosition at(long offset, long watermark, List<SlicePosition> leads) {
         return new SourcePosition(
-                offset, watermark, leads, List.of(), List.of(), 0, 0, Optional.empty(), Optional.empty(), Optional.empty());
+                offset,
+                watermark,
+                leads,
+                List.of(),
+                List.of(),
+                0,
+                0,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
     }
 
     /** The same, given where each part of a slice goes on. */
@@ -106,7 +115,8 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd > newOffset ? loadEnd : 0,
                 PendingTombstones.leftAt(newOffset, pendingTombstones),
-                confirmation, floor);
+                confirmation,
+                floor);
     }
 
     SourcePosition withReadEnds(List<LeaderEpochEnd> ends) {
@@ -119,18 +129,37 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 pendingTombstones,
-                confirmation, floor);
+                confirmation,
+                floor);
     }
 
     SourcePosition stoppingBefore(Stream<FutureRecord> records) {
         List<FutureRecord> all = notBefore(offset, Stream.concat(futureRecords.stream(), records));
         return new SourcePosition(
-                offset, watermark, leads, readEnds, all, unreadSinceMillis, loadEnd, pendingTombstones, confirmation, floor);
+                offset,
+                watermark,
+                leads,
+                readEnds,
+                all,
+                unreadSinceMillis,
+                loadEnd,
+                pendingTombstones,
+                confirmation,
+                floor);
     }
 
     SourcePosition withUnreadSince(long millis) {
         return new SourcePosition(
-                offset, watermark, leads, readEnds, futureRecords, millis, loadEnd, pendingTombstones, confirmation, floor);
+                offset,
+                watermark,
+                leads,
+                readEnds,
+                futureRecords,
+                millis,
+                loadEnd,
+                pendingTombstones,
+                confirmation,
+                floor);
     }
 
     SourcePosition loadingUntil(long end) {
@@ -143,7 +172,8 @@ public record SourcePosition(
                 unreadSinceMillis,
                 end > offset ? end : 0,
                 pendingTombstones,
-                confirmation, floor);
+                confirmation,
+                floor);
     }
 
     SourcePosition withPendingTombstones(Optional<PendingTombstones> pending) {
@@ -156,7 +186,8 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 PendingTombstones.leftAt(offset, pending),
-                confirmation, floor);
+                confirmation,
+                floor);
     }
 
     SourcePosition withConfirmation(Optional<EndConfirmation> other) {
@@ -169,12 +200,22 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 pendingTombstones,
-                other, floor);
+                other,
+                floor);
     }
 
     SourcePosition withFloor(Optional<SourceFloor> other) {
         return new SourcePosition(
-                offset, watermark, leads, readEnds, futureRecords, unreadSinceMillis, loadEnd, pendingTombstones, confirmation, other);
+                offset,
+                watermark,
+                leads,
+                readEnds,
+                futureRecords,
+                unreadSinceMillis,
+                loadEnd,
+                pendingTombstones,
+                confirmation,
+                other);
     }
 
     /** A time before which no record from the offset on was appended, even in a load; or 0. */
@@ -202,7 +243,8 @@ public record SourcePosition(
                 unreadSinceMillis,
                 loadEnd,
                 pendingTombstones,
-                confirmation, floor.map(it -> it.changedBy(change)));
+                confirmation,
+                floor.map(it -> it.changedBy(change)));
     }
 
     /** A slice in order, cut at the bounds of these. */

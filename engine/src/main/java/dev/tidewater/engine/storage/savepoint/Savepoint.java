@@ -1,7 +1,7 @@
 package dev.tidewater.engine.storage.savepoint;
 
-import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
@@ -145,7 +145,7 @@ public record Savepoint(
             @Field(250) List<SchemaVerdict> verdicts,
             @Field(380) List<Growth> growths,
             @Field(110) Optional<InputPast> recordedPast,
- @Field(940) List<GrowthCut> pendingCuts) {
+            @Field(940) List<GrowthCut> pendingCuts) {
         public Input(String stage, String topic, boolean isInternal, int partitions, Optional<TopicId> topicId) {
             this(stage, topic, isInternal, partitions, topicId, List.of(), List.of(), Optional.empty(), List.of());
         }
@@ -164,7 +164,8 @@ public record Savepoint(
         }
 
         public Input withPast(InputPast past) {
-            return new Input(stage, topic, isInternal, partitions, topicId, verdicts, growths, past.ifAny(), pendingCuts);
+            return new Input(
+                    stage, topic, isInternal, partitions, topicId, verdicts, growths, past.ifAny(), pendingCuts);
         }
 
         public Input withPendingCuts(List<GrowthCut> cuts) {

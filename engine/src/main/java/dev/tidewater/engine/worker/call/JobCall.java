@@ -139,7 +139,6 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     /** If so, the call's time is later than its event's. */
     private boolean isInLateFunction;
 
-
     private @Nullable CachedKey key;
     private @Nullable Records records;
     private int index;
@@ -501,7 +500,9 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         if (timer != null) {
             return JoinTimer.of(timer).isPresent() && timers.isLate(timestampMillis);
         }
-        return isInLateFunction || timers.isLate(timestampMillis) || timers.hasReached(watermarkOfSource(), timestampMillis);
+        return isInLateFunction
+                || timers.isLate(timestampMillis)
+                || timers.hasReached(watermarkOfSource(), timestampMillis);
     }
 
     @Override
@@ -670,8 +671,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
             return false;
         }
         long limitMillis = time.tooLateFrom(timestampMillis);
-        return watermark.hasReached(limitMillis)
-                || watermarkOfSource().hasReached(limitMillis);
+        return watermark.hasReached(limitMillis) || watermarkOfSource().hasReached(limitMillis);
     }
 
     /** That of the event's own partition, just before it. */

@@ -44,7 +44,8 @@ final class CutPassage {
             source.floor = start.positionIn(source.source).floor();
             source.awaitsFloor = true;
         }
-        // Every later epoch of the range comes here too, and keeps what it has read of its home partition before it began.
+        // Every later epoch of the range comes here too, and keeps what it has read of its home partition before it
+        // began.
         if (start.offset() >= endOf(earlier.getFirst())) {
             count(earlier.getFirst(), start.source().watermark());
         }

@@ -64,7 +64,10 @@ public final class MergedInput implements RangeInput {
                 .forEach((number, generation) -> {
                     if (!earlier.isEmpty()) {
                         gates.add(new GenerationGate(generation, List.copyOf(earlier), fetcher, loop));
-                        growths.get(number - 1).cut().ifPresent(cut -> passages.add(new CutPassage(cut, generation, earlier, start, fetcher, loop)));
+                        growths.get(number - 1)
+                                .cut()
+                                .ifPresent(cut ->
+                                        passages.add(new CutPassage(cut, generation, earlier, start, fetcher, loop)));
                     }
                     earlier.addAll(generation);
                 });
@@ -283,7 +286,7 @@ public final class MergedInput implements RangeInput {
                     queue.watermark(),
                     queue.readEnds(),
                     queue.futureRecord(),
- sources.get(i).floor));
+                    sources.get(i).floor));
         }
         return advances;
     }

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.input;
 
-import dev.tidewater.engine.storage.checkpoint.SourceFloor;
-import java.util.Optional;
 import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.storage.checkpoint.SourceFloor;
 import java.util.Iterator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One source of a {@link MergedInput}. The first of its queue's batches have been given their turns, and the rest wait for one. */
