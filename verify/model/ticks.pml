@@ -13,7 +13,7 @@ mtype = {
 
 #define RECORDS 2
 #define CHANGES 2
-#define TICKS 3
+#define TICKS 2
 #define FAULTS 2
 #include "common.h"
 
@@ -48,6 +48,10 @@ inline read(t, r) {
     promise(seesNoLaterChange, !counts(t, r) || !lacks(t, r) || (has(earlierCutBefore) -> tick[t].cutBefore : tick[t].cut) <= record[r].changesBefore)
 }
 
+inline readAll() {
+    read(0, 0); read(0, 1); read(1, 0); read(1, 1)
+}
+
 inline send(toNewPartition) {
     record[sent].exists = true;
     record[sent].isInNewPartition = toNewPartition;
@@ -55,7 +59,8 @@ inline send(toNewPartition) {
     record[sent].leaderEpoch = epoch;
     record[sent].changesBefore = tableEnd;
     inputEnd = inputEnd + (toNewPartition -> 0 : 1);
-    sent++
+    sent++;
+    readAll()
 }
 
 // A deposed leader answers from a log that has stopped growing. If it is found out, the poll goes without an answer and nothing is written.
@@ -87,7 +92,7 @@ end:
         fi;
         d_step { answeredCut = (isAnswered -> greater(answeredCut, tick[me].cut) : answeredCut) };
         if
-        :: d_step { tick[me].isWritten = isAnswered; polling-- }
+        :: d_step { tick[me].isWritten = isAnswered; polling--; readAll() }
         :: d_step { faults > 0 -> faults--; polling-- }
         fi
     od
@@ -107,12 +112,7 @@ end:
     od
 }
 
-// Nothing is ever taken back, so it is enough to read once, at any moment.
-proctype reader() {
-    d_step { read(0, 0); read(0, 1); read(1, 0); read(1, 1) }
-}
-
 init {
-    atomic { run controller(0); run controller(1); run kafka(); run reader() }
+    atomic { run controller(0); run controller(1); run kafka() }
     timeout -> promise(finishes, polling == 0)
 }

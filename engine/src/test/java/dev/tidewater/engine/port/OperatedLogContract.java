@@ -373,8 +373,12 @@ public abstract class OperatedLogContract extends LogCalls {
             operator().produce(partition, "k", "after");
             Result<Log.Extent> extent = await(start(then -> log().extent(partition, then)));
             Result<Long> end = await(start(then -> log().confirmEnd(partition, then)));
+            Result<Position> position = await(start(then -> log().confirmPosition(partition, then)));
             Result<Long> offset = await(start(then -> log().append(partition, new byte[1], then)));
 
+            assertThat(faultOf(position) == UNAVAILABLE || valueOf(position).offset() >= 2)
+                    .as("%s", position)
+                    .isTrue();
             assertThat(faultOf(end) == UNAVAILABLE || valueOf(end) >= 2)
                     .as("%s", end)
                     .isTrue();

@@ -10,6 +10,7 @@ import dev.tidewater.engine.controller.log.ControlRecord;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.time.ticks.Tick;
 import dev.tidewater.engine.wire.Numbering.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,6 +37,7 @@ class GoldenRecordsTest {
             Savepoint.class, Savepoint.FORMAT,
             JournalRecord.class, JournalRecord.FORMAT,
             ControlRecord.class, ControlRecord.FORMAT,
+            Tick.class, Tick.FORMAT,
             Message.class, SAMPLED_MESSAGES);
 
     // Adds new fields and cases to the golden files. Off by default, since a test that rewrote them would pass any

@@ -20,8 +20,11 @@ import java.util.stream.Stream;
 /** Many seeds, run side by side, and what they add up to. */
 final class Campaign {
     /** Only a job with a join reaches these. */
-    static final List<CoverageMark> JOIN_MARKS =
-            List.of(CoverageMark.JOIN_HELD_AN_EVENT, CoverageMark.JOIN_USED_AN_EARLIER_ROW);
+    static final List<CoverageMark> JOIN_MARKS = List.of(
+            CoverageMark.JOIN_HELD_AN_EVENT,
+            CoverageMark.JOIN_USED_AN_EARLIER_ROW,
+            CoverageMark.WINDOW_READ_FROM_TICKS,
+            CoverageMark.RECORD_IN_A_GAP);
 
     /** Every mark that the ledger can reach. A few thousand seeds should reach all but the one that ServiceOutageTest scripts. */
     static final List<Enum<?>> MARKS = Stream.<Enum<?>[]>of(

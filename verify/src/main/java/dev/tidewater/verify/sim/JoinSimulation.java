@@ -9,6 +9,7 @@ import dev.tidewater.verify.sim.check.JoinChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.Patience;
 import dev.tidewater.verify.sim.check.SaveObserver;
+import dev.tidewater.verify.sim.check.TickChecker;
 import dev.tidewater.verify.sim.clients.BillingSenders;
 import dev.tidewater.verify.sim.clients.GrowthAnswers;
 import dev.tidewater.verify.sim.clients.Operator;
@@ -16,6 +17,7 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.faults.Nemesis;
+import dev.tidewater.verify.sim.faults.TickLosses;
 import dev.tidewater.verify.sim.jobs.Billing;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -66,6 +68,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
     void play() {
         LOG.info("seed {}: {} {}", seed, shape, scenario);
         cluster.kafka().observe(checker);
+        cluster.kafka().observe(new TickChecker(cluster));
 
         if (twist == Twist.STOP) {
             stopAndRestore();
@@ -88,6 +91,7 @@ final class JoinSimulation extends Simulation implements SaveObserver {
         loadTables(operator, () -> false);
         operator.start();
         nemesis.start();
+        new TickLosses(timeline(), new Dice(~seed), cluster.kafka()).strikeWithin(scenario.stormNanos());
         // A table then seems to be at its end, and is not.
         timeline().after(world.dice().uniform(0, scenario.stormNanos()), () -> nemesis.strikeNow(Fault.DEPOSE_BROKER));
         if (twist == Twist.GROWTH) {

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.worker.join.ConfirmedEnds;
-import dev.tidewater.engine.worker.ticks.RecordWindows;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -13,9 +11,11 @@ import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +77,9 @@ public final class TableGate implements Gate {
     public boolean admitsEvent() {
         // The window is asked for first, so that its question to Kafka goes out with that of the tables.
         boolean hasWindow = windows == null || windows.admits(input.headBatch(), input.headIndex());
-        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs)) && areTablesReadFor(input.headBatch()) && hasWindow;
+        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs))
+                && areTablesReadFor(input.headBatch())
+                && hasWindow;
     }
 
     /** Whether the events of a batch may be started ahead of their turns. */

@@ -1,0 +1,113 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.ticks.Tick;
+import dev.tidewater.verify.sim.check.TickChecker;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What two controllers write to the topic of ticks, and what a job does without it. */
+class TicksTest extends StagedPrices {
+    private record Written(Tick tick, long trueMillis) {}
+
+    private final List<Written> ticks = new ArrayList<>();
+
+    TicksTest() {
+        super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+                .readingBroadcast(PRICES)
+                .writing(COUNTS)
+                .process((key, _, context) ->
+                        context.emit(COUNTS, key, priceOf(context.rows(PRICES).get("key")))));
+    }
+
+    @BeforeEach
+    void watch() {
+        cluster.kafka().observe(new TickChecker(cluster));
+        cluster.kafka().observe((partition, _, entry) -> {
+            if (partition.topic().equals(Cluster.TOPICS.ticks())) {
+                ticks.add(new Written(
+                        Tick.FORMAT.decode(entry.value()), world.timeline().wallMillis()));
+            }
+        });
+    }
+
+    @Test
+    void aTicksCutHasEveryChangeBeforeItsRecords() {
+        for (int i = 0; i < 10_000; i++) {
+            produce(ROWS, 1, 0);
+            produce(INPUT, 0, 0);
+            world.timeline().runFor(MILLIS / 5);
+        }
+
+        assertThat(ticks).hasSizeGreaterThan(30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theTicksGoOnWhenAControllerDiesWithTheWorker(int controller) {
+        sendFor(1);
+        cluster.controllers().get(controller).losePower();
+        cluster.workers().forEach(Machine::losePower);
+
+        sendFor(30);
+
+        for (int i = 1; i < ticks.size(); i++) {
+            assertThat(ticks.get(i).trueMillis() - ticks.get(i - 1).trueMillis())
+                    .isLessThan(SourceTime.PROMPT_MILLIS / 2);
+        }
+        assertThat(world.timeline().wallMillis() - ticks.getLast().trueMillis()).isLessThan(SourceTime.PROMPT_MILLIS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, 3_600_000})
+    void aStandbysTimeOfDayMisdatesNoTick(long skewMillis) {
+        Machine standby = cluster.controllers().getLast();
+        standby.kill();
+        pass(30);
+        cluster.boot(standby);
+        standby.loop().setWallSkewMillis(skewMillis);
+        pass(5);
+
+        sendFor(10);
+
+        assertThat(ticks).hasSizeGreaterThan(190);
+        assertThat(ticks)
+                .allMatch(
+                        each -> Math.abs(each.tick().answeredMillis() - each.trueMillis()) < SourceTime.PROMPT_MILLIS);
+    }
+
+    @Test
+    void aJobWhoseTicksAreOutOfReachCatchesUpAndSaysSo() {
+        Runnable mend = cluster.kafka().takeOffline(Cluster.TOPICS.ticks());
+        during(Outage.FAILOVER, () -> {
+            use("key");
+            price("key", "2");
+            use("key");
+        });
+        assertThat(laterResults()).containsExactly(1L, 2L);
+        assertThat(problems()).singleElement().asString().contains(Cluster.TOPICS.ticks());
+
+        mend.run();
+        pass(20);
+
+        assertThat(problems()).isEmpty();
+    }
+
+    private void sendFor(int seconds) {
+        for (int i = 0; i < 20 * seconds; i++) {
+            produce(INPUT, 0, 0);
+            world.timeline().runFor(50 * MILLIS);
+        }
+    }
+}
