@@ -10,11 +10,15 @@ The leader logs the ends that it had at its last denial of the growth. [The prot
 
 On real processes, 60 keys went from two partitions to three, and each then sent an event that lay between the old partitions' watermarks. By the rule 22 of those count.
 
-| run | 9d552cb60 counted | now |
-| --- | --- | --- |
-RESULTS
+| run | 9d552cb60, `lateTo` | 9d552cb60, `isLate` | now, `lateTo` | now, `isLateEvent` |
+| --- | --- | --- | --- | --- |
+| calm | 36 | 36 | 22 | 22 |
+| the worker is paused | 37 | 60 | 22 | 22 |
+| it is paused, and the whole job then restarts | 37 | 60 | 22 | 22 |
 
-The two parts gain separately. The partition's own watermark alone mends the calm run, and `isLateEvent()` alone a job with no late topic. The cut is what makes the backlogs agree with calm.
+Each ran once. The 36 and the 37 are different keys.
+
+The parts were not run apart, but the planted bugs take each out. The partition's own watermark mends the calm run, and the cut makes the backlogs agree with it.
 
 ## What we did not choose
 These were weighed against the code or in `verify/model/cuts.pml`, and not built.

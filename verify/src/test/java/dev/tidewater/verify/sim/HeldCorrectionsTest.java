@@ -51,11 +51,12 @@ class HeldCorrectionsTest {
     void itsKeysNextRecordDoesNotOvertakeItAfterAGrowth() {
         String moved = keyIn(0, 1);
         job.world.timeline().runFor(5 * Timeline.SECONDS);
-        job.cluster.workers().forEach(Machine::kill);
+        // With a controller the growth would have a cut, and the next record would be late too.
+        job.cluster.machines().forEach(Machine::kill);
         holdACorrection(moved);
         job.cluster.kafka().grow("uses", 3);
         job.send("uses", moved, "30");
-        job.cluster.workers().forEach(job.cluster::boot);
+        job.cluster.machines().forEach(job.cluster::boot);
 
         assertFinalBills("CLOSED 10 20 30");
     }

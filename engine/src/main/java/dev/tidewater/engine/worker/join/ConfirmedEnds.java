@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -95,9 +95,10 @@ public final class ConfirmedEnds implements InputProgress {
         }
         for (Source each : sources) {
             int partition = each.input().range().partition();
+            long position = each.input().position();
             ports.log().confirmPosition(layout.source(partition), answer -> {
                 openQuestions--;
-                if (answer instanceof Result.Ok<Position>(Position end)) {
+                if (answer instanceof Result.Ok<Position>(Position end) && !hasLostItsTail(each.input(), position, end)) {
                     each.ends.add(end.offset(), askedMillis);
                     windows.onConfirmed(partition, end, askedMillis);
                     onAnswer.run();
@@ -110,6 +111,11 @@ public final class ConfirmedEnds implements InputProgress {
 
     public RecordWindows windows() {
         return windows;
+    }
+
+    /** If so, its position is past ends whose records it has not read. */
+    private static boolean hasLostItsTail(InputQueue input, long positionBefore, Position end) {
+        return end.offset() < positionBefore || input.reading() == RangeStatus.Reading.TRUNCATED;
     }
 
     @Override
@@ -152,9 +158,7 @@ public final class ConfirmedEnds implements InputProgress {
     long reachedMillis() {
         long lowest = Long.MAX_VALUE;
         for (Source each : sources) {
-            // A position in a tail that Kafka has lost is past ends whose records are unread. Only a read can tell.
-            boolean isInTheLog = each.input.reading() == RangeStatus.Reading.WELL;
-            lowest = Math.min(lowest, each.ends.advanceTo(isInTheLog ? each.input.position() : Long.MIN_VALUE));
+            lowest = Math.min(lowest, each.ends.advanceTo(each.input.position()));
         }
         return lowest;
     }
