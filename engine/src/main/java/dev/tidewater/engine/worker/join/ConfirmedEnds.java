@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -98,7 +98,8 @@ public final class ConfirmedEnds implements InputProgress {
             long position = each.input().position();
             ports.log().confirmPosition(layout.source(partition), answer -> {
                 openQuestions--;
-                if (answer instanceof Result.Ok<Position>(Position end) && !hasLostItsTail(each.input(), position, end)) {
+                if (answer instanceof Result.Ok<Position>(Position end)
+                        && !hasLostItsTail(each.input(), position, end)) {
                     each.ends.add(end.offset(), askedMillis);
                     windows.onConfirmed(partition, end, askedMillis);
                     onAnswer.run();
