@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** Many seeds, run side by side, and what they add up to. */
@@ -39,11 +40,16 @@ final class Campaign {
 
     /** @param onFailure told of each failure as it is found, on one thread at a time */
     static Campaign run(SimulatedJob job, long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
+        return run(job::withSeed, firstSeed, seeds, threads, onFailure);
+    }
+
+    static Campaign run(
+            LongFunction<Simulation> ofSeed, long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
         Campaign campaign = new Campaign();
         AtomicLong next = new AtomicLong(firstSeed);
         Runnable runSeeds = () -> {
             for (long seed = next.getAndIncrement(); seed < firstSeed + seeds; seed = next.getAndIncrement()) {
-                campaign.add(job.withSeed(seed).run(), onFailure);
+                campaign.add(ofSeed.apply(seed).run(), onFailure);
             }
         };
         List<? extends Future<?>> runners;

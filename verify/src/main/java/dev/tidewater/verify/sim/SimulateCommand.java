@@ -2,12 +2,17 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.verify.sim.fleet.FleetSimulation;
 import dev.tidewater.verify.sim.fleet.FleetStage;
+import dev.tidewater.verify.sim.twins.Disturbance;
+import dev.tidewater.verify.sim.twins.Step;
+import dev.tidewater.verify.sim.twins.Trait;
+import dev.tidewater.verify.sim.twins.TwinSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Violation;
 import java.io.PrintWriter;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +40,12 @@ public final class SimulateCommand implements Callable<Integer> {
             description =
                     "One of ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}). The source of SimulatedJob says what each does.")
     private SimulatedJob job = SimulatedJob.LEDGER;
+
+    @Option(
+            names = "--trait",
+            paramLabel = "TRAIT",
+            description = "With --job TWINS: gives every seed one of ${COMPLETION-CANDIDATES}.")
+    private @Nullable Trait trait;
 
     @Option(names = "--from", paramLabel = "S", description = "The first of them (default: ${DEFAULT-VALUE}).")
     private long from = 1;
@@ -75,6 +86,9 @@ public final class SimulateCommand implements Callable<Integer> {
         if (fleet != null && (fleet < 2 || trace)) {
             throw new ParameterException(spec.commandLine(), "--fleet needs at least 2 workers, and has no --trace");
         }
+        if (trait != null && job != SimulatedJob.TWINS) {
+            throw new ParameterException(spec.commandLine(), "only --job TWINS has a --trait");
+        }
         Trace.silence();
         PrintWriter out = spec.commandLine().getOut();
         if (fleet != null) {
@@ -97,8 +111,12 @@ public final class SimulateCommand implements Callable<Integer> {
         return true;
     }
 
+    private Simulation simulationOf(long number) {
+        return trait == null ? job.withSeed(number) : new TwinsSimulation(number, Optional.of(trait));
+    }
+
     private boolean runOne(long only, PrintWriter out) {
-        Simulation simulation = job.withSeed(only);
+        Simulation simulation = simulationOf(only);
         if (trace) {
             Trace.follow(simulation.timeline(), out);
         }
@@ -114,13 +132,19 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private boolean runMany(PrintWriter out) {
-        Campaign campaign = Campaign.run(job, from, seeds, threads, failed -> {
+        Campaign campaign = Campaign.run(this::simulationOf, from, seeds, threads, failed -> {
             String reason = String.valueOf(failed.failure()).lines().findFirst().orElse("");
             out.printf("seed %d FAILED: %s%n", failed.seed(), reason);
         });
         if (coverage) {
             Stream<Enum<?>> saving = Stream.<Enum<?>[]>of(
-                            SaveSituation.values(), InputSituation.values(), TableSituation.values())
+                            SaveSituation.values(),
+                            InputSituation.values(),
+                            TableSituation.values(),
+                            Trait.values(),
+                            Step.values(),
+                            Disturbance.values(),
+                            TwinSituation.values())
                     .flatMap(Stream::of)
                     .filter(mark -> campaign.coverage().count(mark) > 0);
             for (Enum<?> mark : Stream.concat(Campaign.MARKS.stream(), saving).toList()) {
@@ -139,7 +163,8 @@ public final class SimulateCommand implements Callable<Integer> {
                 campaign.fingerprint());
         if (failed > 0) {
             long first = campaign.failures().getFirst().seed();
-            out.printf("To see why: ./tidewater simulate --job %s --seed %d --trace%n", job, first);
+            String focus = trait == null ? "" : " --trait " + trait;
+            out.printf("To see why: ./tidewater simulate --job %s%s --seed %d --trace%n", job, focus, first);
         }
         return failed == 0;
     }

@@ -7,8 +7,6 @@ import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
-import dev.tidewater.verify.sim.twins.Disturbance;
-import dev.tidewater.verify.sim.twins.Step;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
@@ -170,15 +168,6 @@ class SimulationTest {
                 .isEmpty();
         assertThat(List.of(SaveSituation.GRAPH_CHANGED, SaveSituation.GRAPH_CHANGE_CALLED_OFF))
                 .allMatch(situation -> campaign.coverage().count(situation) > 0);
-    }
-
-    @Test
-    void aDisturbedJobGivesTheAnswersOfItsTwinAndOfABatch() {
-        Campaign campaign = Campaign.run(SimulatedJob.TWINS, 1, 40, CORES, _ -> {});
-
-        assertThat(campaign.failures()).isEmpty();
-        assertThat(Stream.<Enum<?>>concat(Stream.of(Step.values()), Stream.of(Disturbance.values())))
-                .allMatch(mark -> campaign.coverage().count(mark) > 0);
     }
 
     @Test

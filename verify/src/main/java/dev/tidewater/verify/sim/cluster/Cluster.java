@@ -360,6 +360,11 @@ public final class Cluster {
         levels.pin(level);
     }
 
+    /** Takes the pin away, and asks for the latest level until a leader answers. */
+    public void raiseFeatureLevel(Client client) {
+        levels.raise(client);
+    }
+
     public void unpinFeatureLevel() {
         levels.unpin();
     }

@@ -54,13 +54,11 @@ final class FleetLevels {
         pin(0);
         SimLoop loop = new SimLoop(world, "raiser");
         Client client = connect.apply(loop);
-        loop.runAfter(world.dice().uniform(0, nanos), () -> {
-            unpin();
-            raise(client);
-        });
+        loop.runAfter(world.dice().uniform(0, nanos), () -> raise(client));
     }
 
-    private void raise(Client client) {
+    void raise(Client client) {
+        unpin();
         client.remedy(new Remedy.RaiseFeatureLevel(Optional.empty()), true, result -> {
             if (!(result instanceof Result.Ok<RemedyAnswer>(RemedyAnswer answer))) {
                 raise(client);

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** What a run or the batch computation has given, without any order that a job does not promise. */
-public final class Answers {
+final class Answers {
     private final Recipe recipe;
     private final Map<String, List<String>> lists = new TreeMap<>();
 
@@ -31,7 +31,7 @@ public final class Answers {
     }
 
     /** Describes the first difference, if there is any. */
-    public Optional<String> differenceFrom(Answers right) {
+    Optional<String> differenceFrom(Answers right) {
         Set<String> names = new TreeSet<>(lists.keySet());
         names.addAll(right.lists.keySet());
         for (String name : names) {

@@ -10,6 +10,10 @@ public enum Disturbance {
     BACKLOG,
     /** One input, or one topic between stages, cannot be read for a while. */
     BACKLOG_OF_ONE_TOPIC,
+    /** Every controller is down for a while, and the workers run on. */
+    NO_CONTROLLER,
+    /** Every node is down for a while. */
+    BLACKOUT,
     RESTART,
     MOVE,
     /** The cleaner passes over the tables' partitions that the job has read. */
@@ -18,5 +22,12 @@ public enum Disturbance {
     EXPIRY,
     GROWTH,
     GRAPH_CHANGE,
-    RESTORE
+    RESTORE,
+    /** The job has begun at the last released feature level, which an operator raises in the midst of the other disturbances. */
+    LEVEL_RAISE;
+
+    /** Whether the workers go on reading all their partitions meanwhile. */
+    boolean sparesWorkers() {
+        return this == NO_CONTROLLER || this == COMPACTION || this == EXPIRY;
+    }
 }

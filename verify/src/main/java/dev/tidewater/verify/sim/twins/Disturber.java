@@ -9,11 +9,11 @@ import dev.tidewater.verify.sim.cluster.Order;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,60 +21,104 @@ import org.slf4j.LoggerFactory;
 public final class Disturber {
     private static final Logger LOG = LoggerFactory.getLogger(Disturber.class);
     private static final int MAX_PARTITIONS = 6;
-    private static final List<Disturbance> OF_A_RUNNING_JOB =
-            List.copyOf(EnumSet.range(Disturbance.BACKLOG, Disturbance.RESTORE));
+
+    /** Most wrong answers have needed a backlog, so it comes more often than the others. */
+    private static final List<Disturbance> OF_A_RUNNING_JOB = Stream.concat(
+                    EnumSet.range(Disturbance.BACKLOG, Disturbance.RESTORE).stream(),
+                    Stream.of(Disturbance.BACKLOG, Disturbance.BACKLOG))
+            .toList();
+
     private static final List<Disturbance> OF_TOPICS =
             List.of(Disturbance.COMPACTION, Disturbance.EXPIRY, Disturbance.GROWTH);
     private static final List<Order> MOVES =
             List.of(Order.RESCALE, Order.DRAIN, Order.SPLIT, Order.MERGE, Order.SPLIT_THEN_MERGE);
 
+    /** None of these keeps a leader from seeing when a topic grows, or takes so long that a growth would slip by. */
+    private static final List<Disturbance> UNDER_A_LEADER =
+            List.of(Disturbance.BACKLOG, Disturbance.BACKLOG, Disturbance.MOVE, Disturbance.EXPIRY);
+
+    private static final long GROWTH_NOTED_WITHIN_MILLIS = 2_000;
+    private static final int RELEASED_LEVEL = 2;
+
     private final Twin twin;
     private final Cluster cluster;
     private final Dice dice;
-    private final List<Disturbance> chain = new ArrayList<>();
+    private final Witnesses witnesses;
 
     public Disturber(Twin twin) {
         this.twin = twin;
         this.cluster = twin.cluster;
         this.dice = twin.world.dice().fork();
+        this.witnesses = new Witnesses(twin);
     }
 
-    /** Starts the job too. Returns what has happened to it. */
-    public List<Disturbance> run() {
-        boolean looksUp = twin.recipe().steps().contains(Step.BROADCAST_LOOKUP);
-        // To a plain join or a lookup, what is older than the job is a backfill, which sees later rows.
-        if (!looksUp && !twin.recipe().steps().contains(Step.JOIN) && dice.chance(0.45)) {
+    /** Starts the job too. */
+    public void run() {
+        Recipe recipe = twin.recipe();
+        if (recipe.raisesLevel()) {
+            cluster.pinFeatureLevel(RELEASED_LEVEL);
+            twin.at(twin.script.endMillis() - dice.uniform(5_000, 35_000), this::raiseLevel);
+        }
+        // To a plain join, a lookup or a table with late changes, what is older than the job is a backfill with other
+        // rules.
+        boolean mindsBackfills = recipe.has(Step.BROADCAST_LOOKUP)
+                || recipe.has(Step.JOIN)
+                || recipe.traffic().hasLateRates();
+        if (!mindsBackfills && !awaitsGrowth() && dice.chance(0.45)) {
             inflict(Disturbance.LATE_CREATION);
         }
         twin.create();
-        if (dice.chance(0.45)) {
+        witnesses.follow();
+        if (recipe.hasLateWorkers()) {
             inflict(Disturbance.LATE_WORKERS);
         }
         twin.startWorkers();
-        while (twin.world.timeline().wallMillis() < twin.script.endMillis()) {
-            inflict(dice.pick(OF_A_RUNNING_JOB));
+        while (twin.nowMillis() < twin.script.endMillis()) {
+            inflict(dice.pick(awaitsGrowth() ? UNDER_A_LEADER : OF_A_RUNNING_JOB));
             pass(dice.spread(200, 6_000));
         }
-        return chain;
+    }
+
+    /** If no leader sees the script's growth, nobody can know which records came before it. */
+    private boolean awaitsGrowth() {
+        return twin.script
+                .growth()
+                .filter(it -> twin.nowMillis() < it.millis() + GROWTH_NOTED_WITHIN_MILLIS)
+                .isPresent();
+    }
+
+    private void raiseLevel() {
+        note(Disturbance.LEVEL_RAISE);
+        cluster.raiseFeatureLevel(twin.operator.client());
+    }
+
+    private void note(Disturbance disturbance) {
+        LOG.info("disturbance: {}", disturbance);
+        twin.history.disturbances().add(disturbance);
+        twin.world.coverage().reached(disturbance);
     }
 
     private void inflict(Disturbance disturbance) {
-        LOG.info("disturbance: {}", disturbance);
-        chain.add(disturbance);
-        twin.world.coverage().reached(disturbance);
+        note(disturbance);
+        Runnable over = disturbance.sparesWorkers() ? () -> {} : witnesses.unsettleWorkers();
         switch (disturbance) {
             case LATE_CREATION, LATE_WORKERS -> pass(Twin.HEAD_START.toMillis() + dice.uniform(1_000, 15_000));
-            case BACKLOG -> {
-                List<Machine> workers = cluster.workers();
-                workers.forEach(Machine::kill);
-                disturbTopics();
-                pass(dice.uniform(2_000, 10_000));
-                workers.forEach(cluster::boot);
+            case BACKLOG -> takeDown(cluster.workers());
+            case NO_CONTROLLER -> {
+                takeDown(cluster.controllers());
+                // A new leader may fence workers that it has not yet heard from.
+                witnesses.unsettleWorkers().run();
             }
+            case BLACKOUT -> takeDown(cluster.machines());
             case BACKLOG_OF_ONE_TOPIC -> {
-                Runnable mend = cluster.kafka().takeOffline(dice.pick(twin.inputs()));
+                String topic = dice.pick(twin.inputs());
+                long fromMillis = twin.nowMillis();
+                Runnable mend = cluster.kafka().takeOffline(topic);
                 pass(dice.uniform(2_000, 10_000));
                 mend.run();
+                if (Script.TOPICS.contains(topic)) {
+                    witnesses.missedAllSince(fromMillis);
+                }
             }
             case RESTART -> {
                 Machine machine = dice.pick(cluster.machines());
@@ -95,36 +139,47 @@ public final class Disturber {
             case GROWTH -> grow(dice.pick(twin.inputs()));
             case GRAPH_CHANGE -> twin.changeGraph(dice);
             case RESTORE -> {
+                // A savepoint does not keep what the job knew of the records that it had yet to read.
+                long fromMillis = twin.history.oldestArrivalFrom(committedOffsets(), twin.inputs(), twin.nowMillis());
                 SavepointId savepoint = twin.stop();
                 disturbTopics();
                 cluster.destroyJob();
                 twin.restore(savepoint);
+                witnesses.missedAllSince(fromMillis);
             }
+            case LEVEL_RAISE -> throw new IllegalArgumentException("the level rises beside the other disturbances");
         }
+        over.run();
+    }
+
+    private void takeDown(List<Machine> machines) {
+        machines.forEach(Machine::kill);
+        disturbTopics();
+        pass(dice.uniform(2_000, 10_000));
+        machines.forEach(cluster::boot);
     }
 
     private void disturbTopics() {
         OF_TOPICS.stream().filter(_ -> dice.chance(0.6)).forEach(this::inflict);
     }
 
-    /** Which records are late depends on their partitions, and a new join refuses a table that has grown. */
     private void grow(String topic) {
-        boolean mayGrow = Script.TABLES.contains(topic)
-                ? !topic.equals(Script.NOTES)
-                : Script.TOPICS.contains(topic) && !twin.recipe().hasLateUses();
         int present = cluster.kafka().partitions(topic).size();
         int count = present == twin.scenario.partitions() && dice.chance(0.5) ? present + 1 : 2 * present;
-        if (mayGrow && count <= MAX_PARTITIONS && twin.world.timeline().wallMillis() < twin.script.endMillis()) {
-            LOG.info("{} grows to {} partitions", topic, count);
-            cluster.kafka().grow(topic, count);
+        if (twin.recipe().traffic().letsGrow(topic)
+                && count <= MAX_PARTITIONS
+                && twin.nowMillis() < twin.script.endMillis()) {
+            twin.grow(topic, count);
         }
+    }
+
+    private Map<Partition, Long> committedOffsets() {
+        return twin.operator.status().map(CommittedOffsets::in).orElse(Map.of());
     }
 
     /** Gives each partition with the offset that the status says is committed. */
     private void forEachReadPartition(List<String> topics, ObjLongConsumer<SimPartition> action) {
-        Map<Partition, Long> committed =
-                twin.operator.status().map(CommittedOffsets::in).orElse(Map.of());
-        committed.forEach((name, offset) -> {
+        committedOffsets().forEach((name, offset) -> {
             if (topics.contains(name.topic())) {
                 action.accept(cluster.kafka().partitions(name.topic()).get(name.index()), offset);
             }

@@ -32,7 +32,10 @@ import java.util.stream.Stream;
 record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour, String source) {
     static final Output<String, String> RESULTS = Output.appends("results", Codecs.STRING, Codecs.STRING);
     static final Output<String, String> ECHOES = Output.appends("echoes", Codecs.STRING, Codecs.STRING);
+    static final Output<String, String> CHOICES = Output.appends("choices", Codecs.STRING, Codecs.STRING);
+    static final Output<String, String> SILENCES = Output.appends("silences", Codecs.STRING, Codecs.STRING);
     static final String LATE = "late";
+    private static final Aggregate<String, Long> SUM = Aggregate.sum(Step::amountOf);
     private static final BroadcastTable<String, String> TARIFFS =
             new BroadcastTable<>(Script.TARIFFS, Codecs.STRING, Codecs.STRING);
 
@@ -70,9 +73,10 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
     Job job() {
         Pipeline pipeline = new Pipeline();
         EventTime<String> time =
-                recipe.allowsLateness() ? byField().allowingLateness(Script.ALLOWED_LATENESS) : byField();
-        Flow<String, String> uses =
-                pipeline.from(reading(Script.USES, source).eventTime(time)).filter(Script::counts);
+                recipe.traffic().allowsLateness() ? byField().allowingLateness(Script.ALLOWED_LATENESS) : byField();
+        Stage.Builder<String, String> input = reading(Script.USES, source);
+        Flow<String, String> uses = pipeline.from(recipe.traffic().hasEventTime() ? input.eventTime(time) : input)
+                .filter(Script::counts);
         Flow<String, String> flow = uses;
         boolean isRekeyed = false;
         for (int i = 0; i < recipe.steps().size(); i++) {
@@ -83,7 +87,12 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
                 KeyedFlow<String, String> keyed = isRekeyed
                         ? flow.keyBy(Step::newKeyOf, Codecs.STRING, Codecs.STRING)
                         : flow.byKey(Codecs.STRING);
-                flow = attach(step, "step" + i, keyed, pipeline);
+                flow = attach(i, keyed, pipeline);
+            }
+            if (step == Step.BROADCAST_LOOKUP
+                    || (step == Step.JOIN && !recipe.traffic().hasSoundSenders())) {
+                int index = i;
+                flow.map(joined -> Choices.report(index, joined)).to(CHOICES);
             }
             isRekeyed = step == Step.REKEY;
         }
@@ -94,6 +103,14 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         }
         afterDetour(uses, pipeline).to(ECHOES);
         return pipeline.job();
+    }
+
+    /** The stages that have a plain join. */
+    List<String> joins() {
+        return job().stages().stream()
+                .filter(stage -> stage.tableLookup() != null)
+                .map(Stage::name)
+                .toList();
     }
 
     private List<String> stageNames() {
@@ -111,10 +128,19 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         };
     }
 
-    private Flow<String, String> attach(Step step, String name, KeyedFlow<String, String> flow, Pipeline pipeline) {
+    private Flow<String, String> attach(int index, KeyedFlow<String, String> flow, Pipeline pipeline) {
+        Step step = recipe.steps().get(index);
+        String name = "step" + index;
         return switch (step) {
             case REKEY, BROADCAST_LOOKUP -> throw new IllegalArgumentException(step + " has no state");
-            case JOIN -> flow.join(name, pipeline.table(timedByStamps(name, Script.PLANS)), Step::joined);
+            case JOIN ->
+                flow.join(
+                        name,
+                        pipeline.table(
+                                recipe.traffic().hasEventTime()
+                                        ? timedByStamps(name, Script.PLANS)
+                                        : readingFor(name, Script.PLANS)),
+                        Step::joined);
             case JOIN_AS_OF -> flow.joinAsOf(name, versions(name, Script.RATES, pipeline), Step::joined);
             case INTERVAL_JOIN ->
                 flow.intervalJoin(
@@ -131,21 +157,30 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             case TUMBLING_WINDOW -> totals(name, flow, Windows.tumbling(Step.WINDOW));
             case SLIDING_WINDOW -> totals(name, flow, Windows.sliding(Step.WINDOW, Step.SLIDE));
             case SESSION -> totals(name, flow, Windows.session(Step.GAP));
-            case UPDATING_WINDOW -> updates(name, flow);
-            case ERASED_WINDOW -> updates(name, flow.erasedBy(versions(name, Script.CUSTOMERS, pipeline)));
+            case UPDATING_WINDOW -> updates(name, flow, SUM);
+            case UNMERGED_WINDOW ->
+                updates(name, flow, Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> sum + Step.amountOf(text)));
+            case ERASED_WINDOW -> updates(name, flow.erasedBy(versions(name, Script.CUSTOMERS, pipeline)), SUM);
+            case PASS -> Functions.pass(name, flow);
+            case LATENESS_FLAG -> Functions.latenessFlag(name, flow);
+            case WINDOW_BY_TIMERS -> Functions.windowByTimers(name, flow);
+            case SESSION_BY_TIMERS -> Functions.sessionByTimers(name, flow);
+            case EXPIRING_STATE -> Functions.expiringState(name, flow);
+            case WATCHDOG -> Functions.watchdog(name, index, flow);
         };
     }
 
     private static Flow<String, String> totals(String name, KeyedFlow<String, String> flow, Windows windows) {
         return flow.window(windows)
-                .aggregate(name, Aggregate.sum(Step::amountOf))
+                .aggregate(name, SUM)
                 .map(window -> Step.total(window.startMillis(), window.value()));
     }
 
-    private static Flow<String, String> updates(String name, KeyedFlow<String, String> flow) {
+    private static Flow<String, String> updates(
+            String name, KeyedFlow<String, String> flow, Aggregate<String, Long> sum) {
         return flow.window(Windows.tumbling(Step.WINDOW))
                 .withUpdates()
-                .aggregate(name, Aggregate.sum(Step::amountOf))
+                .aggregate(name, sum)
                 .map(update -> Step.total(update.startMillis(), update.value()) + "/" + update.revision());
     }
 

@@ -3,37 +3,73 @@ package dev.tidewater.verify.sim.twins;
 import dev.tidewater.verify.sim.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A chain of operators over the uses, drawn from those that have one right answer. */
-public record Recipe(Lateness lateness, boolean acceptsCompaction, List<Step> steps) {
-    /** What becomes of the uses that are behind their partition's watermark. */
-    public enum Lateness {
-        NONE_IS_LATE,
-        SET_ASIDE,
-        ALLOWED
+/** A chain of operators over the uses, and the kind of traffic that it gets. It is drawn from those whose answers the manual fixes. */
+public record Recipe(
+        Traffic traffic, boolean acceptsCompaction, boolean raisesLevel, boolean hasLateWorkers, List<Step> steps) {
+    /** Draws until a recipe has the trait that is asked for, and no other that is exempt. */
+    public static Recipe draw(Dice dice, Optional<Trait> focus) {
+        return Stream.generate(() -> drawAny(dice))
+                .filter(Recipe::isCoherent)
+                .filter(recipe -> focus.stream().allMatch(trait -> trait.isIn(recipe)))
+                .filter(recipe ->
+                        recipe.traits().allMatch(trait -> !trait.isExempt() || focus.equals(Optional.of(trait))))
+                .findFirst()
+                .orElseThrow();
     }
 
-    public static Recipe draw(Dice dice) {
-        Recipe recipe = new Recipe(dice.pick(List.of(Lateness.values())), dice.chance(0.85), List.of());
+    private static Recipe drawAny(Dice dice) {
+        Recipe recipe =
+                new Recipe(Traffic.draw(dice), dice.chance(0.85), dice.chance(0.15), dice.chance(0.45), List.of());
         for (int left = dice.between(1, 4); left > 0 && !recipe.endsWithUpdates(); left--) {
             List<Step> possible = Stream.concat(
-                            Stream.of(Step.values()), Stream.of(Step.JOIN, Step.JOIN, Step.JOIN_AS_OF))
+                            Stream.of(Step.values()),
+                            Stream.of(Step.REKEY, Step.BROADCAST_LOOKUP, Step.JOIN, Step.JOIN, Step.JOIN_AS_OF))
                     .filter(recipe::canGoOnWith)
                     .toList();
             List<Step> longer = new ArrayList<>(recipe.steps);
             longer.add(dice.pick(possible));
-            recipe = new Recipe(recipe.lateness, recipe.acceptsCompaction, longer);
+            recipe = recipe.with(longer);
         }
         return recipe;
     }
 
-    public boolean hasLateUses() {
-        return lateness != Lateness.NONE_IS_LATE;
+    public Stream<Trait> traits() {
+        return Stream.of(Trait.values()).filter(trait -> trait.isIn(this));
     }
 
-    boolean allowsLateness() {
-        return lateness == Lateness.ALLOWED;
+    /** One partition has no other to merge with, or to move keys to. */
+    public int leastPartitions() {
+        return traffic.growth() == Traffic.Growth.USES_GAIN_ONE || Trait.LOOKUP_BEHIND_A_KEY_BY.isIn(this) ? 2 : 1;
+    }
+
+    boolean has(Step step) {
+        return steps.contains(step);
+    }
+
+    /** Whether it has such a step, with earlier ones that pass a test. */
+    boolean has(Predicate<Step> step, Predicate<Recipe> earlier) {
+        return IntStream.range(0, steps.size())
+                .anyMatch(index -> step.test(steps.get(index)) && earlier.test(before(index)));
+    }
+
+    Recipe before(int index) {
+        return with(steps.subList(0, index));
+    }
+
+    boolean waitsForTheWatermark() {
+        return steps.stream().anyMatch(Step::waitsForTheWatermark);
+    }
+
+    /** Whether all its steps run in the stage that reads the uses. */
+    boolean staysAtTheSource() {
+        return !has(Step.REKEY)
+                && steps.stream().allMatch(step -> step.otherInput().isEmpty())
+                && steps.stream().filter(step -> step != Step.BROADCAST_LOOKUP).count() <= 1;
     }
 
     boolean endsWithUpdates() {
@@ -46,23 +82,53 @@ public record Recipe(Lateness lateness, boolean acceptsCompaction, List<Step> st
         for (Step step : steps) {
             isOrdered = switch (step) {
                 case REKEY, INTERVAL_JOIN -> false;
-                case JOIN, JOIN_AS_OF, REDUCE -> isOrdered;
-                default -> true;
+                case JOIN_AS_OF -> isOrdered;
+                default -> isOrdered || step.waitsForTheWatermark();
             };
         }
         return isOrdered;
     }
 
+    private Recipe with(List<Step> otherSteps) {
+        return new Recipe(traffic, acceptsCompaction, raisesLevel, hasLateWorkers, otherSteps);
+    }
+
+    boolean endsWith(Step step) {
+        return !steps.isEmpty() && steps.getLast() == step;
+    }
+
+    /** Its traffic must have no oddity that its steps cannot feel, and it must need no later feature level than it begins with. */
+    private boolean isCoherent() {
+        boolean feelsSenders = has(Step.JOIN) || has(Step.BROADCAST_LOOKUP);
+        return (traffic.hasSoundSenders() || feelsSenders)
+                && (!traffic.hasBusyTariffs() || has(Step.BROADCAST_LOOKUP))
+                && (traffic.hasEventTime() || !(waitsForTheWatermark() || has(Step.EXPIRING_STATE)))
+                && (!traffic.hasLateRates() || has(Step.JOIN_AS_OF))
+                && !(raisesLevel && traits().anyMatch(Trait::needsTheLatestLevel));
+    }
+
     private boolean canGoOnWith(Step step) {
+        boolean allowsLateness = traffic.allowsLateness();
         return switch (step) {
-            case REKEY -> !steps.contains(Step.REKEY);
-            case JOIN_AS_OF, UPDATING_WINDOW, ERASED_WINDOW -> true;
+            case REKEY -> !has(Step.REKEY);
+            case JOIN_AS_OF, UPDATING_WINDOW, ERASED_WINDOW, UNMERGED_WINDOW -> true;
+            // A re-key has no stage of its own. An answer to order-join would also hold for a lookup in its stage.
+            case BROADCAST_LOOKUP ->
+                !endsWith(Step.REKEY)
+                        && !(endsWith(Step.JOIN) && traffic.joinOrder().isPresent());
             // What a timer emits counts as sent when it fires.
-            case BROADCAST_LOOKUP -> canGoOnWith(Step.JOIN) && isOrdered();
-            case JOIN -> steps.stream().noneMatch(Step::waitsForTheWatermark);
-            case REDUCE -> isOrdered();
-            case ERASED_REDUCE -> !allowsLateness() || !steps.contains(Step.REKEY);
-            case INTERVAL_JOIN, REDUCE_IN_TIME_ORDER, TUMBLING_WINDOW, SLIDING_WINDOW, SESSION -> !allowsLateness();
+            case JOIN, WATCHDOG -> !waitsForTheWatermark();
+            case PASS -> endsWith(Step.REKEY);
+            case LATENESS_FLAG -> steps.isEmpty() && allowsLateness;
+            case REDUCE, EXPIRING_STATE -> isOrdered();
+            case ERASED_REDUCE -> !allowsLateness || !has(Step.REKEY);
+            case INTERVAL_JOIN,
+                    REDUCE_IN_TIME_ORDER,
+                    TUMBLING_WINDOW,
+                    SLIDING_WINDOW,
+                    SESSION,
+                    WINDOW_BY_TIMERS,
+                    SESSION_BY_TIMERS -> !allowsLateness;
         };
     }
 }

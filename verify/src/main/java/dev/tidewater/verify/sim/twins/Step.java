@@ -17,18 +17,49 @@ public enum Step {
     SLIDING_WINDOW,
     SESSION,
     UPDATING_WINDOW,
-    ERASED_WINDOW;
+    ERASED_WINDOW,
+    /** A window with updates whose aggregate cannot merge. */
+    UNMERGED_WINDOW,
+    /** A function that changes nothing. It gives a re-key its stage, and might have had state. */
+    PASS,
+    /** A function that says whether its event is late. */
+    LATENESS_FLAG,
+    /** A function that builds tumbling windows from timers in event time. */
+    WINDOW_BY_TIMERS,
+    /** A function that builds sessions from timers in event time, which it keeps cancelling. */
+    SESSION_BY_TIMERS,
+    /** A function that reads and writes a value and a map, which both have a time to live in event time. */
+    EXPIRING_STATE,
+    /** A function that passes its records on, and reports a key that falls silent by a timer in processing time. */
+    WATCHDOG;
 
+    static final String NO_ROW = "none";
     static final Duration WINDOW = Duration.ofSeconds(2);
     static final Duration SLIDE = Duration.ofMillis(500);
     static final Duration GAP = Duration.ofMillis(600);
+    static final Duration LIFETIME = Duration.ofMillis(1_500);
+    static final Duration SILENCE = Duration.ofSeconds(2);
 
     boolean givesUpdates() {
-        return this == UPDATING_WINDOW || this == ERASED_WINDOW;
+        return this == UPDATING_WINDOW || this == ERASED_WINDOW || this == UNMERGED_WINDOW;
+    }
+
+    /** The topic that it reads beside the uses. A broadcast table has no watermark, and does not count. */
+    Optional<String> otherInput() {
+        return switch (this) {
+            case JOIN -> Optional.of(Script.PLANS);
+            case JOIN_AS_OF -> Optional.of(Script.RATES);
+            case INTERVAL_JOIN -> Optional.of(Script.PAYMENTS);
+            case ERASED_REDUCE, ERASED_WINDOW -> Optional.of(Script.CUSTOMERS);
+            default -> Optional.empty();
+        };
     }
 
     boolean waitsForTheWatermark() {
-        return this != REKEY && this != BROADCAST_LOOKUP && this != JOIN && this != REDUCE;
+        return switch (this) {
+            case REKEY, BROADCAST_LOOKUP, JOIN, REDUCE, PASS, LATENESS_FLAG, EXPIRING_STATE, WATCHDOG -> false;
+            default -> true;
+        };
     }
 
     static String newKeyOf(String text) {
@@ -40,12 +71,25 @@ public enum Step {
     }
 
     static String joined(String text, Optional<String> row) {
-        return text + "+" + row.orElse("none");
+        return text + "+" + row.orElse(NO_ROW);
     }
 
     /** Its result depends on the order of all the key's records. */
     static String reduced(String soFar, String text) {
         return text + "^" + amountOf(soFar);
+    }
+
+    static String flagged(String text, boolean isLate) {
+        return text + (isLate ? "!late" : "!on-time");
+    }
+
+    /** The entry of the expiring map that a record of this time counts in. */
+    static long slotOf(long millis) {
+        return millis / WINDOW.toMillis();
+    }
+
+    static String recalled(String text, Optional<String> previous, long countInSlot) {
+        return text + "~" + previous.map(Step::amountOf).orElse(-1L) + "~" + countInSlot;
     }
 
     static String total(long startMillis, long sum) {

@@ -9,10 +9,12 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.check.Patience;
@@ -20,7 +22,7 @@ import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
-import dev.tidewater.verify.sim.ports.SimPartition;
+import dev.tidewater.verify.sim.world.Coverage;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Violation;
@@ -29,6 +31,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,21 +40,28 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One run of a recipe, on a cluster of its own. The script is sent on time, whatever becomes of the job. */
 public final class Twin {
     /** The script begins this long after the world, so that a job can be at work by then. */
     public static final Duration HEAD_START = Duration.ofSeconds(5);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Twin.class);
+
     final World world;
     final Scenario scenario;
     final Cluster cluster;
     final Operator operator;
     final Script script;
+    final History history = new History();
 
-    private final Answers answers;
+    private final Observed observed;
     private final Patience patience;
     private final Map<Machine, Cluster.Build> installed = new HashMap<>();
+    private final Set<String> joins = new HashSet<>();
+    private final Set<String> orderedJoins = new HashSet<>();
     private Graph graph;
     private Cluster.Build build;
 
@@ -59,7 +69,7 @@ public final class Twin {
         this.world = world;
         this.scenario = scenario;
         this.script = script;
-        this.answers = new Answers(recipe);
+        this.observed = new Observed(recipe, script);
         this.graph = new Graph(
                 recipe, scenario.partitioner(), 1, world.dice().pick(List.of(Graph.Detour.values())), Script.USES);
         this.build = buildOf(graph, graph);
@@ -70,10 +80,11 @@ public final class Twin {
         cluster.kafka().observe((partition, _, entry) -> collect(partition, entry));
         Script.TOPICS.forEach(topic -> cluster.kafka().grow(topic, scenario.partitions()));
         cluster.kafka().grow(Script.TARIFFS, 1);
-        long nowMillis = world.timeline().wallMillis();
-        script.records()
-                .forEach(sent ->
-                        world.timeline().after((sent.millis() - nowMillis) * Timeline.MILLIS, () -> send(sent)));
+        script.records().forEach(sent -> at(sent.arrivalMillis(), () -> send(sent)));
+        script.growth().ifPresent(growth -> {
+            int count = growth.isByOne() ? scenario.partitions() + 1 : 2 * scenario.partitions();
+            at(growth.millis(), () -> grow(growth.topic(), count));
+        });
     }
 
     public void start() {
@@ -81,17 +92,37 @@ public final class Twin {
         startWorkers();
     }
 
-    /** Runs to the script's end, and until the job has given these answers. It must then give no more. */
-    public void requireAnswers(String name, Answers right) {
-        long leftMillis = script.records().getLast().millis() - world.timeline().wallMillis();
+    /** Runs to the script's end, and until the job has given the right answers. It must then give no more. */
+    public void requireRightAnswers() {
+        long leftMillis = script.records().getLast().arrivalMillis() - nowMillis();
         world.timeline().runFor(Math.max(0, leftMillis) * Timeline.MILLIS);
-        patience.outwait(() -> answers.differenceFrom(right));
+        patience.outwait(() -> judge(new Coverage()));
         world.timeline().runFor(2 * Timeline.SECONDS);
-        answers.differenceFrom(right).ifPresent(difference -> {
-            throw new Violation(
-                    "P9",
-                    name + " differs from the batch of " + graph.recipe() + " in " + difference + "; " + report());
+        judge(world.coverage()).ifPresent(fault -> {
+            String name = history.disturbances().isEmpty()
+                    ? "the undisturbed twin"
+                    : "the twin that had " + history.disturbances();
+            throw new Violation("P9", fault + "; in " + name + ", of " + recipe() + "; " + report());
         });
+    }
+
+    private Optional<String> judge(Coverage coverage) {
+        return new Batch(recipe(), script, scenario, history, observed, coverage).judge();
+    }
+
+    long nowMillis() {
+        return world.timeline().wallMillis();
+    }
+
+    void at(long millis, Runnable action) {
+        world.timeline().after((millis - nowMillis()) * Timeline.MILLIS, action);
+    }
+
+    /** Records that arrive in a later millisecond go by the new number. */
+    void grow(String topic, int count) {
+        LOG.info("{} grows to {} partitions", topic, count);
+        cluster.kafka().grow(topic, count);
+        history.growthsOf(topic).put(nowMillis(), count);
     }
 
     Recipe recipe() {
@@ -107,6 +138,7 @@ public final class Twin {
         cluster.controllers().forEach(cluster::boot);
         operator.watch();
         followGrowths();
+        recipe().traffic().joinOrder().ifPresent(this::orderJoins);
         await("the job to exist", _ -> true);
     }
 
@@ -189,14 +221,37 @@ public final class Twin {
         return "the job says " + operator.status().map(JobStatus::problems);
     }
 
-    /** This is the only question that the job may ask, since the log is sound. */
+    /** Answers for each join as soon as the job has it, as the manual advises. An answer must outlast everything, so it is given once. */
+    private void orderJoins(JoinOrder order) {
+        operator.status().stream()
+                .flatMap(status -> status.stages().stream())
+                .map(JobStatus.Stage::name)
+                .filter(stage -> joins.contains(stage) && !orderedJoins.contains(stage))
+                .forEach(stage -> operator.client().remedy(new Remedy.OrderJoin(stage, order), true, result -> {
+                    if (result instanceof Result.Ok<RemedyAnswer>(RemedyAnswer answer)
+                            && answer.kind() == RemedyAnswer.Kind.APPLIED) {
+                        orderedJoins.add(stage);
+                    }
+                }));
+        world.timeline().after(Timeline.SECONDS / 2, () -> orderJoins(order));
+    }
+
+    /** No other question may be left for the job to ask. */
     private void followGrowths() {
         operator.status()
                 .filter(status -> status.has(InputProblem.INPUT_GREW))
-                .ifPresent(status -> status.stages()
-                        .forEach(stage -> operator.client()
-                                .remedy(new Remedy.FollowInput(stage.name(), List.of()), true, _ -> {})));
+                .ifPresent(status -> status.stages().forEach(this::follow));
         world.timeline().after(Timeline.SECONDS, this::followGrowths);
+    }
+
+    /** The operator knows each number of partitions that the topic has had. */
+    private void follow(JobStatus.Stage stage) {
+        List<Integer> unknown = history.growthsOf(stage.topic()).values().stream()
+                .filter(count -> count > stage.partitions() + stage.addedPartitions())
+                .toList();
+        if (!unknown.isEmpty()) {
+            operator.client().remedy(new Remedy.FollowInput(stage.name(), unknown), true, _ -> {});
+        }
     }
 
     private void keepWorkers(Cluster.Build code, int count) {
@@ -215,8 +270,9 @@ public final class Twin {
         cluster.boot(controller);
     }
 
-    private static Cluster.Build buildOf(Graph graph, Graph earlier) {
-        return new Cluster.Build(graph.job(), String.valueOf(graph.version()), _ -> {}, graph.ordersAfter(earlier));
+    private Cluster.Build buildOf(Graph next, Graph earlier) {
+        joins.addAll(next.joins());
+        return new Cluster.Build(next.job(), String.valueOf(next.version()), _ -> {}, next.ordersAfter(earlier));
     }
 
     private void onRefusal(String version, String why) {
@@ -225,17 +281,25 @@ public final class Twin {
         }
     }
 
-    private void send(Script.Sent sent) {
-        List<SimPartition> partitions = cluster.kafka().partitions(sent.topic());
+    private void send(Sent sent) {
+        Map.Entry<Long, Integer> growth = history.growthsOf(sent.topic()).lowerEntry(sent.arrivalMillis());
+        int count = growth != null ? growth.getValue() : scenario.partitions();
+        int index = sent.topic().equals(Script.TARIFFS) ? 0 : scenario.partitionOf(sent.key(), count);
         String value = sent.value();
         Entry entry = new Entry(
                 Codecs.STRING.encode(sent.key()), value == null ? null : Codecs.STRING.encode(value), List.of());
-        partitions.get(scenario.partitionOf(sent.key(), partitions.size())).produce(List.of(entry), sent.millis(), 0);
+        cluster.kafka().partitions(sent.topic()).get(index).produce(List.of(entry), sent.stampMillis(), 0);
+        history.noteArrival(new Partition(sent.topic(), index), sent.arrivalMillis());
     }
 
     private void collect(Partition partition, Entry entry) {
-        if (List.of(Graph.RESULTS.topic(), Graph.ECHOES.topic(), Graph.LATE).contains(partition.topic())) {
-            answers.add(partition.topic(), textOf(entry.key()), textOf(entry.value()));
+        String topic = partition.topic();
+        if (List.of(Graph.RESULTS.topic(), Graph.ECHOES.topic(), Graph.LATE).contains(topic)) {
+            observed.answers().add(topic, textOf(entry.key()), textOf(entry.value()));
+        } else if (topic.equals(Graph.CHOICES.topic())) {
+            observed.choices().add(textOf(entry.key()), textOf(entry.value()));
+        } else if (topic.equals(Graph.SILENCES.topic())) {
+            observed.silences().add(textOf(entry.key()), textOf(entry.value()), nowMillis());
         }
     }
 

@@ -1,0 +1,47 @@
+package dev.tidewater.verify.sim.twins;
+
+import dev.tidewater.engine.port.Partition;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** What happened to one twin's inputs, beyond what the script says. It holds nothing that the job has said. */
+final class History {
+    private final Gaps gaps = new Gaps();
+    private final Map<String, NavigableMap<Long, Integer>> growths = new HashMap<>();
+    private final Map<Partition, List<Long>> arrivalsByOffset = new HashMap<>();
+    private final List<Disturbance> disturbances = new ArrayList<>();
+
+    Gaps gaps() {
+        return gaps;
+    }
+
+    List<Disturbance> disturbances() {
+        return disturbances;
+    }
+
+    /** The number of partitions for the records that arrive after each moment. */
+    NavigableMap<Long, Integer> growthsOf(String topic) {
+        return growths.computeIfAbsent(topic, _ -> new TreeMap<>());
+    }
+
+    void noteArrival(Partition partition, long millis) {
+        arrivalsByOffset.computeIfAbsent(partition, _ -> new ArrayList<>()).add(millis);
+    }
+
+    /** When the oldest record of some topics arrived that is not before these offsets, or else a given time. */
+    long oldestArrivalFrom(Map<Partition, Long> offsets, List<String> topics, long otherwiseMillis) {
+        long oldestMillis = otherwiseMillis;
+        for (Map.Entry<Partition, List<Long>> entry : arrivalsByOffset.entrySet()) {
+            int offset = Math.toIntExact(offsets.getOrDefault(entry.getKey(), 0L));
+            if (topics.contains(entry.getKey().topic())
+                    && offset < entry.getValue().size()) {
+                oldestMillis = Math.min(oldestMillis, entry.getValue().get(offset));
+            }
+        }
+        return oldestMillis;
+    }
+}

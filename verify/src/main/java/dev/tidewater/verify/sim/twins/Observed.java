@@ -1,0 +1,8 @@
+package dev.tidewater.verify.sim.twins;
+
+/** All that a twin has written to its outputs so far. */
+record Observed(Answers answers, Choices choices, Silences silences) {
+    Observed(Recipe recipe, Script script) {
+        this(new Answers(recipe), new Choices(recipe, script), new Silences());
+    }
+}

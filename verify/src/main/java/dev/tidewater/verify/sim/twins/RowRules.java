@@ -1,0 +1,95 @@
+package dev.tidewater.verify.sim.twins;
+
+import dev.tidewater.verify.sim.twins.Gaps.Gap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Which rows the manual lets a lookup or a plain join see. A call sees a prefix of its row's changes, and each rule names the changes that
+ * must be in that prefix and those that may be. The rules know when each record was truly sent, which no job does.
+ */
+final class RowRules {
+    /** How closely a job that watches its inputs knows an arrival. */
+    private static final long WINDOW_MILLIS = 400;
+
+    /** How far a lookup in a gap may be off if all clocks are sound. */
+    private static final long SOUND_GAP_MILLIS = 1_000;
+
+    /** A call may see the row after any number of these changes from {@code least} to {@code most}. */
+    record Permitted(List<Sent> changes, int least, int most) {
+        Optional<String> rowAfter(int count) {
+            return count == 0
+                    ? Optional.empty()
+                    : Optional.ofNullable(changes.get(count - 1).value());
+        }
+
+        List<Optional<String>> rows() {
+            return IntStream.rangeClosed(least, most).mapToObj(this::rowAfter).toList();
+        }
+    }
+
+    private final Recipe recipe;
+    private final Gaps gaps;
+
+    RowRules(Recipe recipe, Gaps gaps) {
+        this.recipe = recipe;
+        this.gaps = gaps;
+    }
+
+    /** @param isDirect whether the call is an event's, and no {@code keyBy} has merged partitions before it */
+    Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect) {
+        Sent earliest = cause.earliest();
+        Optional<Gap> unwatched = gaps.around(earliest);
+        long latestMillis = latestForLookup(cause.latest(), isDirect);
+        return permit(
+                changes,
+                change -> change.arrivalMillis() < earliest.sentMillis()
+                        && (unwatched.isEmpty() || isSureIn(unwatched.get(), change, earliest)),
+                change -> change.sentMillis() <= latestMillis);
+    }
+
+    Permitted forJoin(List<Sent> changes, Sent event) {
+        Traffic.Senders senders = recipe.traffic().senders();
+        if (senders == Traffic.Senders.SOUND || senders == Traffic.Senders.HELD_USES) {
+            Predicate<Sent> isStampedFirst = change -> change.stampMillis() <= event.stampMillis();
+            return permit(changes, isStampedFirst, isStampedFirst);
+        }
+        Gap doubt = gaps.around(event)
+                .orElse(new Gap(event.arrivalMillis() - 2 * WINDOW_MILLIS, event.arrivalMillis() + 2 * WINDOW_MILLIS));
+        long latestMillis = Math.max(doubt.untilMillis(), event.arrivalMillis() + 2 * WINDOW_MILLIS);
+        return permit(
+                changes,
+                change -> change.arrivalMillis() < event.arrivalMillis() && isSureIn(doubt, change, event),
+                change -> change.arrivalMillis() <= latestMillis || recipe.raisesLevel());
+    }
+
+    private long latestForLookup(Sent cause, boolean isDirect) {
+        boolean isSound = recipe.traffic().hasSoundSenders();
+        // Below the latest level these may see any later table, and their keys then keep it.
+        if (recipe.raisesLevel() && !(isSound && isDirect && !recipe.traffic().growsUses())) {
+            return Long.MAX_VALUE;
+        }
+        return gaps.around(cause)
+                .map(gap -> isSound ? cause.arrivalMillis() + SOUND_GAP_MILLIS : gap.untilMillis() + WINDOW_MILLIS)
+                .orElse(cause.arrivalMillis() + WINDOW_MILLIS);
+    }
+
+    /** Whether a job can tell that a change came before an event, although it does not know their arrivals in this time. */
+    private static boolean isSureIn(Gap gap, Sent change, Sent event) {
+        return change.arrivalMillis() < gap.fromMillis() || change.stampMillis() <= event.stampMillis();
+    }
+
+    private static Permitted permit(List<Sent> changes, Predicate<Sent> mustSee, Predicate<Sent> maySee) {
+        return new Permitted(changes, countThroughLast(changes, mustSee), countThroughLast(changes, maySee));
+    }
+
+    static int countThroughLast(List<Sent> changes, Predicate<Sent> test) {
+        int count = changes.size();
+        while (count > 0 && !test.test(changes.get(count - 1))) {
+            count--;
+        }
+        return count;
+    }
+}

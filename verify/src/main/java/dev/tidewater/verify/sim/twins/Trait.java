@@ -1,0 +1,137 @@
+package dev.tidewater.verify.sim.twins;
+
+import dev.tidewater.verify.sim.twins.Traffic.Growth;
+import dev.tidewater.verify.sim.twins.Traffic.Senders;
+import java.util.Optional;
+
+/**
+ * A meeting of operators and traffic that chance seldom brings about, so each has its share of the seeds.
+ * {@code simulate --job TWINS --trait NAME} gives one of them all the seeds, even if it is exempt.
+ */
+public enum Trait {
+    LOOKUP_WITH_WRONG_CLOCKS,
+    LOOKUP_WITH_HELD_RECORDS,
+    LOOKUP_BEHIND_A_KEY_BY,
+    LOOKUP_BY_A_TIMER,
+    LOOKUP_IN_A_NEW_PARTITION,
+    LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE,
+    LOOKUP_OF_A_BUSY_TABLE,
+    JOIN_WITH_WRONG_CLOCKS,
+    JOIN_WITH_HELD_USES,
+    JOIN_WITH_HELD_CHANGES,
+    LATE_USES_IN_A_NEW_PARTITION,
+    LATE_USES_OF_MOVED_KEYS,
+    LATENESS_FLAG_AFTER_A_GROWTH,
+    LATE_RATES,
+    LATE_RATES_AFTER_A_GROWTH,
+    LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE,
+    LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION,
+    LATE_USES_WITH_A_TIME_TO_LIVE,
+    TIMERS_IN_PROCESSING_TIME,
+    LEVEL_RAISED_MIDWAY;
+
+    /** How many seeds it takes to give each trait one, and chance alone a few. */
+    public static final int ROUND = 24;
+
+    /** The trait that a seed is sure to have. */
+    public static Optional<Trait> ofSeed(long seed) {
+        int place = Math.floorMod(seed, ROUND);
+        return place < values().length ? Optional.of(values()[place]).filter(it -> !it.isExempt()) : Optional.empty();
+    }
+
+    /**
+     * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
+     * bug deletes its line here.
+     */
+    public Optional<String> openBug() {
+        return Optional.ofNullable(
+                switch (this) {
+                    case LOOKUP_WITH_WRONG_CLOCKS -> "BV6a";
+                    case LOOKUP_WITH_HELD_RECORDS -> "KN4a";
+                    case LOOKUP_BEHIND_A_KEY_BY -> "KN4a";
+                    case LOOKUP_BY_A_TIMER -> "KN4b";
+                    case LOOKUP_IN_A_NEW_PARTITION -> "JX5";
+                    case LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE -> "TW7";
+
+                    case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
+                    case JOIN_WITH_HELD_CHANGES -> "KN1a";
+
+                    case LATE_USES_IN_A_NEW_PARTITION -> "ER1";
+                    case LATE_USES_OF_MOVED_KEYS -> "LX3";
+                    case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
+
+                    case LATE_RATES_AFTER_A_GROWTH -> "TW6";
+                    case LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE -> "KN12";
+                    case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION -> "KN12";
+
+                    case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
+
+                    case TIMERS_IN_PROCESSING_TIME -> "RP7";
+
+                    default -> null;
+                });
+    }
+
+    public boolean isExempt() {
+        return openBug().isPresent();
+    }
+
+    /** Below that level, timing decides what it gives, so a job that begins there has no one right answer. */
+    boolean needsTheLatestLevel() {
+        return switch (this) {
+            case LATE_USES_IN_A_NEW_PARTITION,
+                    LATE_USES_OF_MOVED_KEYS,
+                    LATENESS_FLAG_AFTER_A_GROWTH,
+                    LATE_RATES_AFTER_A_GROWTH,
+                    LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE,
+                    LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION,
+                    TIMERS_IN_PROCESSING_TIME -> true;
+            default -> false;
+        };
+    }
+
+    boolean isIn(Recipe recipe) {
+        Traffic traffic = recipe.traffic();
+        Senders senders = traffic.senders();
+        boolean looksUp = recipe.has(Step.BROADCAST_LOOKUP);
+        boolean joins = recipe.has(Step.JOIN);
+        boolean isOnlyLate = traffic.hasLateUses() && !recipe.has(Step.LATENESS_FLAG);
+        return switch (this) {
+            case LOOKUP_WITH_WRONG_CLOCKS -> looksUp && senders == Senders.WRONG_CLOCKS;
+            case LOOKUP_WITH_HELD_RECORDS ->
+                looksUp && (senders == Senders.HELD_USES || senders == Senders.HELD_CHANGES);
+            case LOOKUP_BEHIND_A_KEY_BY ->
+                recipe.has(
+                        Step.BROADCAST_LOOKUP::equals,
+                        earlier -> earlier.has(Step.REKEY) && !earlier.waitsForTheWatermark());
+            case LOOKUP_BY_A_TIMER -> recipe.has(Step.BROADCAST_LOOKUP::equals, Recipe::waitsForTheWatermark);
+            case LOOKUP_IN_A_NEW_PARTITION ->
+                traffic.hasBusyTariffs() && traffic.growsUses() && !traffic.hasEventTime();
+            case LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE ->
+                recipe.hasLateWorkers()
+                        && recipe.has(Step.BROADCAST_LOOKUP::equals, earlier -> earlier.endsWith(Step.JOIN));
+            case LOOKUP_OF_A_BUSY_TABLE -> traffic.hasBusyTariffs();
+            case JOIN_WITH_WRONG_CLOCKS -> joins && senders == Senders.WRONG_CLOCKS;
+            case JOIN_WITH_HELD_USES -> joins && senders == Senders.HELD_USES;
+            case JOIN_WITH_HELD_CHANGES -> joins && senders == Senders.HELD_CHANGES;
+            case LATE_USES_IN_A_NEW_PARTITION -> isOnlyLate && traffic.growth() == Growth.USES_DOUBLE;
+            case LATE_USES_OF_MOVED_KEYS -> isOnlyLate && traffic.growth() == Growth.USES_GAIN_ONE;
+            case LATENESS_FLAG_AFTER_A_GROWTH -> recipe.has(Step.LATENESS_FLAG) && traffic.growsUses();
+            case LATE_RATES -> traffic.hasLateRates();
+            case LATE_RATES_AFTER_A_GROWTH -> traffic.growth() == Growth.RATES_DOUBLE;
+            case LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE ->
+                traffic.allowsLateness()
+                        && recipe.has(Step.UNMERGED_WINDOW)
+                        && (traffic.growsUses() || !recipe.staysAtTheSource());
+            case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION ->
+                traffic.allowsLateness() && recipe.has(Step::givesUpdates, Trait::hasFunctionBehindAKeyBy);
+            case LATE_USES_WITH_A_TIME_TO_LIVE -> traffic.allowsLateness() && recipe.has(Step.EXPIRING_STATE);
+            case TIMERS_IN_PROCESSING_TIME -> recipe.has(Step.WATCHDOG);
+            case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && (looksUp || joins);
+        };
+    }
+
+    private static boolean hasFunctionBehindAKeyBy(Recipe recipe) {
+        return recipe.has(step -> step == Step.PASS || step == Step.WATCHDOG, earlier -> earlier.has(Step.REKEY));
+    }
+}
