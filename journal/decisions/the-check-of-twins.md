@@ -5,7 +5,7 @@ The simulator tried each feature alone, mostly under random faults. The wrong an
 
 ## The check
 `simulate --job TWINS` draws up to four operators and 40 seconds of records. It runs them undisturbed, and again through a chain of disturbances. Both runs must equal a batch computation, and so each other.
-The job may ask no question but `input-grew`, and is given no `order-join`. CI runs 40 seeds, at about 4 s of one core each.
+The job may ask no question but `input-grew`, and is given `order-join` only if its senders are unsound. CI runs 48 seeds, at about 4 s of one core each.
 
 A change of the graph must not change the right answers. So each job also echoes its input by a detour, which a change replaces with a join, a stage or nothing. A change may also rename the source.
 
@@ -23,9 +23,45 @@ On d85756c7, 26 of the first 50 seeds fail. That run renamed no source, since th
 Building it showed [TW1](../bugs/bug-TW1-late-records-behind-a-join-as-of.md), and its seeds found [TW3](../bugs/bug-TW3-lookups-before-the-first-worker.md).
 Seed 237 fails: an upgrade asks for `--same-fields`, since two interval joins in a row read one topic ([PB4](../bugs/bug-PB4-swapped-sides-of-one-topic.md)), and the check gives no such option.
 
+## The second version
+The first version passed 9d552cb60, which had 17 known wrong answers. It left out all that shows them: wrong clocks, held records, outages of the controllers, timers and times to live.
+The second was written from the design of the fixes, before any of them existed, and by somebody who wrote none of them.
+
+**One right answer is no longer enough.** A lookup may see a change that follows its event by under 0.4 s, and in a gap a wrong clock leaves more open.
+
+| option | verdict |
+| --- | --- |
+| Keep a quiet second before each change, so that the answer is unique. | Kept for three scripts in ten. Alone it never tries the bound of 0.4 s, and it cannot judge a gap with wrong clocks. |
+| Let the batch give sets of answers. | A `reduce` behind a lookup multiplies the sets, and a re-key by the row makes them meaningless. Not built. |
+| Have each twin report the rows that it saw, check each against the rules, and go on with it. | Chosen. Later steps are still compared exactly. It costs one more output. |
+
+**A gap is judged by which processes ran**, and not by the ticks that the job wrote. Otherwise a job that failed to write any would excuse itself.
+
+**A timer's cause** is the record that takes the last of its stage's partitions past the timer's time. The undisturbed twins of 9d552cb60 agreed with that model in every seed, which is the evidence that the model is right.
+
+**Each `Trait` has one seed in 24.** One that meets an open bug names that bug, and is then kept out of all ordinary seeds. `TwinsSimulationTest` expects it to fail, so a fix must delete the exemption.
+
+### It fails on the engine of 9d552cb60
+The commit 49b9ecd6e has this check and that engine, with some classes renamed. Each line is `simulate --job TWINS --trait TRAIT --seeds 16` there. Times are shortened to their last six digits.
+
+| bug | trait | seeds that fail | one of them |
+| --- | --- | --- | --- |
+| BV6a | `LOOKUP_WITH_WRONG_CLOCKS` | 1, 2, 5, 6, 7, 9, 11 | 6: "BROADCAST_LOOKUP misses a change: 618400#257 of k0 has t248 and not one of [t255]". Its sender was 46 ms slow. Seeds 1, 5 and 7 show KN4a's allowance instead. |
+| KN4b | `LOOKUP_BY_A_TIMER` | 2, 4, 8, 10 to 16 | 8: "BROADCAST_LOOKUP sees a later change: 620000=168141 of k0 has t581 and not one of [t43]" |
+| LX3 | `LATE_USES_OF_MOVED_KEYS` | all but 5 and 15 | 2: "echoes: 611000#216 (number 75 of 335) instead of 611100#131 (number 75 of 334); in the undisturbed twin". A late event counted. |
+| US1 | `LATE_USES_WITH_A_TIME_TO_LIVE` | all but 6 | 14: "results of k0: 600800#27~-1~0 (number 2 of 79) instead of 600800#27~1403~1". A late event found neither the value nor the map's entry. |
+
+The traits of KN4a, JX5, KN2a, KN1a, ER1, LX2, TW6, KN12 and RP7 fail there too. With all of these exempt, 192 ordinary seeds pass.
+The check also found [TW7](../bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md), which nobody knew of.
+
+### Wrong guesses
+- JX5 did not show in 48 seeds. A stage with event time has every read deny a growth, so the bug needs a stream without. It also needs records in the first half second, so scripts are now dense around a growth.
+- A topic that grew twice while no controller ran blocked the job. That was the check's operator, who named no numbers to `follow-input`, although the manual asks for them.
+
 ## What it leaves out
-- A stream with late records does not grow, since its partitions decide which are late ([ER1](../bugs/bug-ER1-erasure-without-a-sound-mark.md)).
+- A stream with late records grows only once, after a quiet second and under a leader's eyes. Otherwise [nobody can know](../../docs/guarantees.md#what-the-job-cannot-know) which records came first.
 - Compaction and retention take only what the job has read. Every restore is from a stop, so nothing may repeat.
-- Every timestamp is right. No job has `idleAfter` or processing time, and a broadcast table changes only after a quiet second.
+- No job has `idleAfter`, or a time to live in processing time. No call takes any time, so timers cannot starve events.
+- In a gap, a sender with a wrong clock may miss a change even if calm had shown that clock. `BroadcastClocksTest` holds that case.
 - A window with updates ends its chain, and only its last value and revision are compared.
 - Topics begin with one or two partitions.
