@@ -39,7 +39,7 @@ The second was written from the design of the fixes, before any of them existed,
 
 **A timer's cause** is the record that takes the last of its stage's partitions past the timer's time. The undisturbed twins of 9d552cb60 agreed with that model in every seed, which is the evidence that the model is right.
 
-**Each `Trait` has one seed in 24.** One that meets an open bug names that bug, and is then kept out of all ordinary seeds. `TwinsSimulationTest` expects it to fail, so a fix must delete the exemption.
+**Each `Trait` and each `Step` has one seed in 48.** A trait that meets an open bug names that bug, and is then kept out of all ordinary seeds. `TwinsSimulationTest` expects it to fail, so a fix must delete the exemption.
 
 ### It fails on the engine of 9d552cb60
 The commit 49b9ecd6e has this check and that engine, with some classes renamed. Each line is `simulate --job TWINS --trait TRAIT --seeds 16` there. Times are shortened to their last six digits.

@@ -12,7 +12,6 @@ import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Violation;
 import java.io.PrintWriter;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -112,7 +111,7 @@ public final class SimulateCommand implements Callable<Integer> {
     }
 
     private Simulation simulationOf(long number) {
-        return trait == null ? job.withSeed(number) : new TwinsSimulation(number, Optional.of(trait));
+        return trait == null ? job.withSeed(number) : new TwinsSimulation(number, trait);
     }
 
     private boolean runOne(long only, PrintWriter out) {

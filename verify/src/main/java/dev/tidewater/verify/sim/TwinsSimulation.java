@@ -9,7 +9,6 @@ import dev.tidewater.verify.sim.twins.Twin;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.LevelChange;
 import dev.tidewater.verify.sim.world.World;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +21,11 @@ final class TwinsSimulation extends Simulation {
     private final Recipe recipe;
 
     TwinsSimulation(long seed) {
-        this(seed, Trait.ofSeed(seed));
+        this(seed, Recipe.ofSeed(seed));
     }
 
-    /** @param focus a trait that the recipe must have */
-    TwinsSimulation(long seed, Optional<Trait> focus) {
-        this(seed, Recipe.draw(new Dice(~seed), focus));
+    TwinsSimulation(long seed, Trait focus) {
+        this(seed, Recipe.ofSeed(seed, focus));
     }
 
     private TwinsSimulation(long seed, Recipe recipe) {

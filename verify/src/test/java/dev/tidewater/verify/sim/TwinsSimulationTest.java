@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.verify.sim.twins.Disturbance;
+import dev.tidewater.verify.sim.twins.Recipe;
 import dev.tidewater.verify.sim.twins.Step;
 import dev.tidewater.verify.sim.twins.Trait;
 import dev.tidewater.verify.sim.twins.TwinSituation;
@@ -31,7 +32,7 @@ class TwinsSimulationTest {
     @Test
     void aDisturbedJobGivesTheAnswersOfItsTwinAndOfABatch() {
         Campaign campaign = Campaign.run(
-                SimulatedJob.TWINS, 1, 2 * Trait.ROUND, Runtime.getRuntime().availableProcessors(), _ -> {});
+                SimulatedJob.TWINS, 1, Recipe.ROUND, Runtime.getRuntime().availableProcessors(), _ -> {});
 
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
@@ -64,8 +65,7 @@ class TwinsSimulationTest {
 
     private static Optional<Throwable> firstFailureOf(Trait trait) {
         return LongStream.rangeClosed(1, SEEDS_TO_SHOW_A_BUG)
-                .mapToObj(seed ->
-                        new TwinsSimulation(seed, Optional.of(trait)).run().failure())
+                .mapToObj(seed -> new TwinsSimulation(seed, trait).run().failure())
                 .filter(Objects::nonNull)
                 .findFirst();
     }

@@ -11,13 +11,36 @@ import java.util.stream.Stream;
 /** A chain of operators over the uses, and the kind of traffic that it gets. It is drawn from those whose answers the manual fixes. */
 public record Recipe(
         Traffic traffic, boolean acceptsCompaction, boolean raisesLevel, boolean hasLateWorkers, List<Step> steps) {
-    /** Draws until a recipe has the trait that is asked for, and no other that is exempt. */
-    public static Recipe draw(Dice dice, Optional<Trait> focus) {
+    /** How many seeds it takes to give one to each trait and each step, and a few to chance alone. */
+    public static final int ROUND = 48;
+
+    public static Recipe ofSeed(long seed) {
+        int place = Math.floorMod(seed, ROUND);
+        Trait[] traits = Trait.values();
+        if (place < traits.length && !traits[place].isExempt()) {
+            return ofSeed(seed, traits[place]);
+        }
+        // The watchdog has a trait of its own, and with it an exemption.
+        Optional<Step> wanted = Stream.of(Step.values())
+                .filter(step -> step.ordinal() == place - traits.length && step != Step.WATCHDOG)
+                .findAny();
+        return firstOf(
+                seed,
+                recipe ->
+                        wanted.stream().allMatch(recipe::has) && recipe.traits().noneMatch(Trait::isExempt));
+    }
+
+    /** It has this trait, and no other that is exempt. */
+    public static Recipe ofSeed(long seed, Trait focus) {
+        return firstOf(
+                seed, recipe -> focus.isIn(recipe) && recipe.traits().allMatch(it -> it == focus || !it.isExempt()));
+    }
+
+    private static Recipe firstOf(long seed, Predicate<Recipe> isWanted) {
+        Dice dice = new Dice(~seed);
         return Stream.generate(() -> drawAny(dice))
                 .filter(Recipe::isCoherent)
-                .filter(recipe -> focus.stream().allMatch(trait -> trait.isIn(recipe)))
-                .filter(recipe ->
-                        recipe.traits().allMatch(trait -> !trait.isExempt() || focus.equals(Optional.of(trait))))
+                .filter(isWanted)
                 .findFirst()
                 .orElseThrow();
     }

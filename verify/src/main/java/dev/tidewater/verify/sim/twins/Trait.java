@@ -30,15 +30,6 @@ public enum Trait {
     TIMERS_IN_PROCESSING_TIME,
     LEVEL_RAISED_MIDWAY;
 
-    /** How many seeds it takes to give each trait one, and chance alone a few. */
-    public static final int ROUND = 24;
-
-    /** The trait that a seed is sure to have. */
-    public static Optional<Trait> ofSeed(long seed) {
-        int place = Math.floorMod(seed, ROUND);
-        return place < values().length ? Optional.of(values()[place]).filter(it -> !it.isExempt()) : Optional.empty();
-    }
-
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
      * bug deletes its line here.
