@@ -31,7 +31,7 @@ final class Functions {
         return flow.process(
                 name,
                 (_, text, context, out) ->
-                        out.accept(Step.flagged(text, context.timers().isLate(context.timestampMillis()))));
+                        out.accept(Step.flagged(text, context.isLateEvent())));
     }
 
     static Flow<String, String> expiringState(String name, KeyedFlow<String, String> flow) {

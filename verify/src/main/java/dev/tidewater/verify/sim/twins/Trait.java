@@ -47,10 +47,6 @@ public enum Trait {
                     case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
                     case JOIN_WITH_HELD_CHANGES -> "KN1a";
 
-                    case LATE_USES_IN_A_NEW_PARTITION -> "ER1";
-                    case LATE_USES_OF_MOVED_KEYS -> "LX3";
-                    case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
-
                     case LATE_RATES_AFTER_A_GROWTH -> "TW6";
                     case LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE -> "KN12";
                     case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION -> "KN12";
