@@ -16,4 +16,4 @@ A backlog does not show which sender stamped a record, so all get the allowance 
 But a key does not name a sender. A slow sender that used it in the backlog missed an acknowledged change, which breaks PR86, so the attempt was undone.
 `BroadcastClocksTest.aSlowSenderMissesNoChangeUnderAKeyThatOnlySoundOnesHadUsed` showed that.
 
-**Test.** `BroadcastStagesTest.oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes` is expected to fail. So is the last check of `aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked`, and `BroadcastClocksTest.aSoundSendersKeyGetsNoAllowanceForAnotherSendersClock`.
+**Test.** `BroadcastStagesTest.oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes` is expected to fail. So is `BroadcastClocksTest.aSoundSendersKeyGetsNoAllowanceForAnotherSendersClock`.

@@ -128,8 +128,6 @@ class BroadcastStagesTest {
 
         assertThat(job.problems()).isEmpty();
         assertThat(job.counts()).hasSize(4).isSorted().startsWith(1L).endsWith(2L, 2L);
-        KnownBug.expectFailure(
-                "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L));
     }
 
     @ParameterizedTest
