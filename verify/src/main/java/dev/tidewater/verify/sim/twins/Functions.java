@@ -28,10 +28,7 @@ final class Functions {
     }
 
     static Flow<String, String> latenessFlag(String name, KeyedFlow<String, String> flow) {
-        return flow.process(
-                name,
-                (_, text, context, out) ->
-                        out.accept(Step.flagged(text, context.isLateEvent())));
+        return flow.process(name, (_, text, context, out) -> out.accept(Step.flagged(text, context.isLateEvent())));
     }
 
     static Flow<String, String> expiringState(String name, KeyedFlow<String, String> flow) {
