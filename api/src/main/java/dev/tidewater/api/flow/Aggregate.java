@@ -65,6 +65,11 @@ public final class Aggregate<V, A> {
         return soFar == null ? first.apply(value) : add.apply(soFar, value);
     }
 
+    A copyOf(A value) {
+        byte[] bytes = codec.encode(value);
+        return codec.decode(bytes, 0, bytes.length);
+    }
+
     Optional<BinaryOperator<A>> merge() {
         return Optional.ofNullable(merge);
     }

@@ -2,6 +2,7 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.api.spi.StoredFormats;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -10,30 +11,52 @@ import org.jspecify.annotations.Nullable;
 /** Says when a window with updates takes a record that was late for it, and which turn its result has at later operators. */
 final class CorrectionRule {
     private final boolean isBehindErasure;
-    private final boolean canHold;
+    private final boolean merges;
+    private final Arrival arrival;
+    private final boolean hasOneSender;
     /** What its results lead to is known only once the job is whole. */
     private @Nullable StagePlan<?, ?> stage;
 
-    /** @param isBehindErasure which gives it each record in its turn already */
-    CorrectionRule(boolean isBehindErasure, boolean canHold) {
+    /**
+     * @param isBehindErasure which gives it each record in its turn already
+     * @param merges whether its aggregate can
+     * @param hasOneSender see {@link Route#keepsSourceKey}
+     */
+    CorrectionRule(boolean isBehindErasure, boolean merges, Arrival arrival, boolean hasOneSender) {
         this.isBehindErasure = isBehindErasure;
-        this.canHold = canHold && !isBehindErasure;
+        this.merges = merges;
+        this.arrival = arrival;
+        this.hasOneSender = hasOneSender;
     }
 
     void placeIn(StagePlan<?, ?> home) {
         stage = home;
     }
 
-    boolean canHold() {
-        return canHold;
+    boolean canHold(Context context) {
+        return !isBehindErasure && (!needsTotal() || StoredFormats.holdsEveryCorrection(context));
+    }
+
+    /** See {@link ArrivalTotals}. */
+    boolean needsTotal() {
+        return !merges || keepsSequence();
+    }
+
+    /** Whether its records build on each other, so that its last result must have them in the order of their arrival. */
+    boolean keepsSequence() {
+        return arrival == Arrival.SEQUENCED;
+    }
+
+    boolean hasOneSender() {
+        return hasOneSender;
     }
 
     /**
-     * The watermark that a record must wait for, if any. The window's close is enough to make it a correction. Only a later erasure needs it
+     * The watermark that a record must wait for, if any. The window's close is enough to make it a correction. Only a later erasure or window needs it
      * to wait for the one that it met.
      */
     OptionalLong awaitedBy(SourceMark mark, long closeMillis, Context context) {
-        long dueMillis = goesByMarks() ? mark.metMillis() : closeMillis;
+        long dueMillis = goesByMarks(context) ? mark.metMillis() : closeMillis;
         return closeMillis <= mark.metMillis() && !context.timers().isLate(dueMillis)
                 ? OptionalLong.of(dueMillis)
                 : OptionalLong.empty();
@@ -50,12 +73,12 @@ final class CorrectionRule {
         }
         return SourceMark.of(context)
                 .filter(SourceMark::isLate)
-                .map(mark -> goesByMarks() && context.timers().isLate(mark.metMillis())
+                .map(mark -> goesByMarks(context) && context.timers().isLate(mark.metMillis())
                         ? mark.metMillis()
                         : context.timers().watermarkMillis());
     }
 
-    private boolean goesByMarks() {
-        return isBehindErasure || (canHold && Objects.requireNonNull(stage).leadsToErasure());
+    private boolean goesByMarks(Context context) {
+        return isBehindErasure || (canHold(context) && Objects.requireNonNull(stage).leadsToTurns());
     }
 }

@@ -17,6 +17,7 @@ import dev.tidewater.api.spi.ErasableTimers;
 import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 
 /**
  * Stands around an operator, and deletes all its state and timers for a key. The records are on the left, and the orders to erase on the
- * right. It is behind a {@link TimeOrder}, so an erasure comes between the same two records however far behind either side is.
+ * right, where false is any other change of a key that a growth has moved. It is behind a {@link TimeOrder}, so an erasure comes between the same two records however far behind either side is.
  *
  * <p>A late record's place is just after the watermark that it met at its source, as its {@link SourceMark} tells. This stage's own watermark
  * is no guide, since it is lower in a backlog. The record is dropped if an erasure lies between its time and that place.
@@ -91,6 +92,7 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
                 .toList();
         usable = new HashSet<>(StoredExpiry.of(stage).keySet());
         erased.forEach(state -> usable.add(state.name()));
+        usable.add(StoredFormats.HELD.name());
     }
 
     @Override
@@ -117,6 +119,15 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
 
     @Override
     public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
+        if (either instanceof Either.Right<V, Boolean> change) {
+            LateChanges.Placer<Either<V, Boolean>> placer = (erasure, millis, vacated) -> order.hold(erasure, millis, context);
+            if (change.value()) {
+                order.changes().hold(either, LateChanges.timeOf(context), placer, either, context);
+            } else {
+                order.changes().pullAhead(LateChanges.timeOf(context), placer, context);
+            }
+            return;
+        }
         if (order.marked().holdUntilItsTurn(either, context)) {
             return;
         }
@@ -186,6 +197,10 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
             } else {
                 context.state((ListSpec<?>) state).clear();
             }
+        }
+        if (latenessMillis > 0 && StoredFormats.holdsEveryCorrection(context)) {
+            // A window may have held records before an upgrade put it behind the erasure.
+            context.state(StoredFormats.HELD).clear();
         }
         outputs.forEach(output -> deleteFrom(output, key, context));
         if (latenessMillis > 0) {

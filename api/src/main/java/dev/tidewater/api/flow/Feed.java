@@ -1,9 +1,10 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /**
  * Records of one stage, under the key that they are to be grouped by, for any sink that is attached.
@@ -19,9 +20,9 @@ record Feed<K, V>(
         return new Feed<>(stage, sink -> attach.accept(step.apply(sink)), late.changingValues(), keepsKey, arrival);
     }
 
-    Feed<K, V> filter(Predicate<V> keep) {
+    Feed<K, V> filter(BiPredicate<V, Context> keep) {
         Function<Sink<K, V>, Sink<K, V>> step = sink -> (key, value, context) -> {
-            if (keep.test(value)) {
+            if (keep.test(value, context)) {
                 sink.accept(key, value, context);
             }
         };

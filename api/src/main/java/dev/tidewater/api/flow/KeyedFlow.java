@@ -3,6 +3,7 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -209,6 +210,18 @@ public final class KeyedFlow<K, V> {
         return erasure != null;
     }
 
+    /** The rule for a window with updates that is about to be attached. The windows before it then give it their records' turns. */
+    CorrectionRule correctionRule(boolean merges) {
+        if (route.home() == null || route.depth() > 0) {
+            senders().forEach(StagePlan::leadToTurns);
+        }
+        return new CorrectionRule(isErased(), merges, arrival(), route.keepsSourceKey());
+    }
+
+    @Nullable Codec<V> valueCodecIfKnown() {
+        return route.valueCodec();
+    }
+
     Codec<V> valueCodec() {
         return route.requireValueCodec();
     }
@@ -269,13 +282,17 @@ public final class KeyedFlow<K, V> {
         if (operator instanceof Processing<K, V, ?> function && function.handlesTimers()) {
             stage.builder().erasingFunctionsTimers();
         }
-        senders().forEach(StagePlan::leadToErasure);
+        senders().forEach(StagePlan::leadToTurns);
         stage.joinsStreamFrom(route);
         return stage;
     }
 
+    /** A moved key's other changes come too, since they may pull a late deletion ahead. See {@link LateChanges}. */
     private static <K, T> Route<K, Boolean> deletionsOf(KeyedFlow<K, Optional<T>> changes) {
-        return changes.route.filter(Optional::isEmpty).map(deletion -> true, Codecs.BOOLEAN);
+        return changes.route
+                .filter((change, context) -> change.isEmpty()
+                        || SourceMark.of(context).filter(mark -> mark.generation() > 0).isPresent())
+                .map(Optional::isEmpty, Codecs.BOOLEAN);
     }
 
     private List<StagePlan<?, ?>> senders() {

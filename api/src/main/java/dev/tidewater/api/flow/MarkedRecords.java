@@ -20,7 +20,7 @@ import java.util.Optional;
  */
 final class MarkedRecords<V> {
     /** Begins a note of the mark of a record that waits among the unmarked. */
-    private static final long NOTES = Ticket.NO_INSTANT - 1;
+    static final long NOTES = Ticket.NO_INSTANT - 1;
 
     private final MapSpec<Long, Long> counts;
     private final MapSpec<byte[], V> records;

@@ -21,6 +21,9 @@ record Position(long millis, long number) {
         }
     };
 
+    /** After every record's. */
+    static final Position END = firstOf(Long.MAX_VALUE);
+
     static Position firstOf(long millis) {
         return new Position(millis, 0);
     }

@@ -8,8 +8,8 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ record Route<K, V>(
                 pipeline, feeds.stream().map(feed -> feed.map(function)).toList(), home, keyCodec, codec);
     }
 
-    Route<K, V> filter(Predicate<V> keep) {
+    Route<K, V> filter(BiPredicate<V, Context> keep) {
         return new Route<>(
                 pipeline, feeds.stream().map(feed -> feed.filter(keep)).toList(), home, keyCodec, valueCodec);
     }

@@ -48,7 +48,7 @@ final class StagePlan<K, V> {
     private boolean isTable;
     private boolean makesTable;
     private boolean leadsToTable;
-    private boolean leadsToErasure;
+    private boolean leadsToTurns;
     private boolean hasChain;
     private boolean needsEveryRecord;
     private boolean keepsSourceKey;
@@ -105,13 +105,14 @@ final class StagePlan<K, V> {
         }
     }
 
-    void leadToErasure() {
-        leadsToErasure = true;
-        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(StagePlan::leadToErasure);
+    /** Says that this stage's results reach an erasure or a window with updates, which places a late one by the watermark that it met. */
+    void leadToTurns() {
+        leadsToTurns = true;
+        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(StagePlan::leadToTurns);
     }
 
-    boolean leadsToErasure() {
-        return leadsToErasure;
+    boolean leadsToTurns() {
+        return leadsToTurns;
     }
 
     void needEveryRecord() {

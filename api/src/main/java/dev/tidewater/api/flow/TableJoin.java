@@ -162,20 +162,38 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     @Override
     public void hold(
             K key, Either<V, Optional<T>> either, TimeOrder<K, Either<V, Optional<T>>> order, Context context) {
-        if (earlier != null && either instanceof Either.Left<V, Optional<T>> record) {
+        if (!(either instanceof Either.Left<V, Optional<T>> record)) {
+            order.changes()
+                    .hold(
+                            either,
+                            effectiveMillis(either, context),
+                            (change, millis, vacated) -> place(change, millis, vacated, order, context),
+                            new Either.Right<>(Optional.empty()),
+                            context);
+        } else if (earlier != null) {
             holdIfEarly(key, record, order, context);
-            return;
+        } else {
+            order.hold(either, context);
         }
-        long millis = effectiveMillis(either, context);
+    }
+
+    /** See {@link LateChanges.Placer}. What waits behind the vacated position arrived after the change. */
+    private Position place(
+            Either<V, Optional<T>> either,
+            long millis,
+            Position vacated,
+            TimeOrder<K, Either<V, Optional<T>>> order,
+            Context context) {
         if (!ordersTombstones || !(either instanceof Either.Right<V, Optional<T>> change)) {
-            order.hold(either, millis, context);
-            return;
+            return order.hold(either, millis, context);
         }
         MapState<Position, Boolean> held = context.state(heldChanges);
+        if (!vacated.equals(Position.END)) {
+            held.remove(vacated);
+        }
         boolean deletes = change.value().isEmpty();
         // A deletion undoes all that arrived before it. One that is held for later must take effect before this change.
-        List<Map.Entry<Position, Boolean>> later =
-                held.entries(Position.firstOf(millis + 1), Position.firstOf(Long.MAX_VALUE));
+        List<Map.Entry<Position, Boolean>> later = held.entries(Position.firstOf(millis + 1), vacated);
         int undone = later.size();
         while (!deletes && undone > 0 && !later.get(undone - 1).getValue()) {
             undone--;
@@ -187,7 +205,9 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         if (!deletes && undone > 0) {
             held.put(order.hold(new Either.Right<>(Optional.empty()), millis, context), true);
         }
-        held.put(order.hold(either, millis, context), deletes);
+        Position position = order.hold(either, millis, context);
+        held.put(position, deletes);
+        return position;
     }
 
     /** For a record of a stream that may be late. */
@@ -229,7 +249,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
         return ByteBuffer.allocate(1 + bytes.length).put((byte) 0).put(bytes).array();
     }
 
-    /** A late change arrives with the time just after its source's watermark, but this stage's may be far behind that. */
+    /** A late change counts from just after the watermark that it met, but this stage's may be far behind that. */
     private long effectiveMillis(Either<V, Optional<T>> either, Context context) {
         if (backdates
                 && timeField != null
@@ -240,7 +260,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
                     context.timestampMillis(),
                     Math.max(ownMillis, context.timers().watermarkMillis() + 1));
         }
-        return context.timestampMillis();
+        return LateChanges.timeOf(context);
     }
 
     /** Only a late change can be, since it was given a later time than its own. */

@@ -105,6 +105,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     private final MapSpec<Position, V> waiting;
     private final MapSpec<byte[], V> sorted;
     private final MarkedRecords<V> marked;
+    private final LateChanges<V> changes;
     private final String tag;
     private final Operator<K, V> operator;
     private final Set<Needs> needs = new HashSet<>();
@@ -114,6 +115,7 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         this.waiting = new MapSpec<>(name.state("waiting"), Position.CODEC, codec);
         this.sorted = new MapSpec<>(name.state("waiting-sorted"), Codecs.BYTES, codec);
         this.marked = new MarkedRecords<>(name, counts, sorted);
+        this.changes = new LateChanges<>(name, waiting, sorted);
         this.tag = name.tag("w");
         this.operator = operator;
         needs.add(Needs.EVENT_TIME);
@@ -182,6 +184,10 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         return marked;
     }
 
+    LateChanges<V> changes() {
+        return changes;
+    }
+
     void drop(Position position, Context context) {
         context.state(waiting).remove(position);
     }
@@ -194,6 +200,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
             // One of the records may cancel this timer.
             context.timers().set(timer);
             release(key, timer.atMillis(), context);
+        } else if (changes.owns(timer)) {
+            changes.onTimer(timer, context);
         } else if (!marked.owns(timer)) {
             operator.onTimer(key, timer, context);
         } else {
@@ -209,6 +217,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         Timer timer = skip.original();
         if (isBehindRecords(timer, context)) {
             searchInstant(key, skip, context);
+        } else if (changes.owns(timer)) {
+            changes.onTimer(timer, context);
         } else if (skip.step() == 0 && marked.owns(timer)) {
             takeTimerBefore(timer, context)
                     .ifPresentOrElse(

@@ -35,13 +35,12 @@ public final class UpdatingWindowedFlow<K, V> {
     }
 
     public <A> Flow<K, WindowUpdate<K, A>> aggregate(String name, Aggregate<? super V, A> aggregate) {
-        CorrectionRule rule = new CorrectionRule(
-                flow.isErased(), aggregate.merge().isPresent() && flow.arrival() != Arrival.SEQUENCED);
+        CorrectionRule rule = flow.correctionRule(aggregate.merge().isPresent());
         Flow<K, WindowUpdate<K, A>> updates = flow.attach(
                 name,
                 null,
                 (named, next) -> new UpdatingWindows<>(
-                        named, tiling, earlyMillis, flow.allowedLatenessMillis(), rule, aggregate, next));
+                        named, tiling, earlyMillis, flow.allowedLatenessMillis(), rule, flow.valueCodecIfKnown(), aggregate, next));
         rule.placeIn(updates.stage());
         return updates;
     }

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +60,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         }
     }
 
-    private interface Addition<A> {
+    interface Addition<A> {
         A to(@Nullable A soFar);
     }
 
@@ -75,7 +74,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     private final long earlyMillis;
     private final long latenessMillis;
     private final CorrectionRule rule;
-    private final HeldCorrections<A> held;
+    private final HeldCorrections<V, A> held;
     private final Aggregate<? super V, A> aggregate;
     private final Sink<K, WindowUpdate<K, A>> next;
 
@@ -85,6 +84,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
             long earlyMillis,
             long latenessMillis,
             CorrectionRule rule,
+            @Nullable Codec<V> recordCodec,
             Aggregate<? super V, A> aggregate,
             Sink<K, WindowUpdate<K, A>> next) {
         // With a longer lateness, a record could meet a window that has been deleted, and would correct it to less.
@@ -95,7 +95,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         this.earlyMillis = earlyMillis;
         this.latenessMillis = latenessMillis;
         this.rule = rule;
-        this.held = new HeldCorrections<>(byNumber, tagStart + HELD);
+        this.held = new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, new HeldIndex<>(state, recordCodec));
         this.aggregate = aggregate;
         this.next = next;
     }
@@ -123,8 +123,10 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     @Override
     public void onTimer(K key, Timer timer, Context context) {
         if (held.owns(timer)) {
-            OptionalLong awaited = OptionalLong.of(held.awaitedBy(timer));
-            held.take(timer, context).ifPresent(part -> merge(key, part.window(), part.value(), awaited, context));
+            Ticket ticket = held.ticketOf(timer);
+            if (ticket.redeem(timer, context)) {
+                addHeld(key, ticket, context);
+            }
             return;
         }
         int sign = timer.tag().indexOf('@');
@@ -137,8 +139,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     @Override
     public void onSkipped(K key, SkippedTimer skip, Context context) {
         if (held.owns(skip.original())) {
-            held.remove(skip.original(), context)
-                    .ifPresent(part -> SkippedTimer.giveUp(aggregate.codec().encode(part.value()), context));
+            held.skip(held.ticketOf(skip.original()), context).ifPresent(total -> addUnreported(total, context));
         } else {
             Operator.super.onSkipped(key, skip, context);
         }
@@ -184,42 +185,59 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
 
     private void addOrHold(K key, long window, V value, Context context) {
         SourceMark mark = SourceMark.of(context).orElse(null);
-        if (mark != null && rule.canHold()) {
-            held.takeOvertaken(window, mark, context)
-                    .forEach(part -> merge(key, window, part, OptionalLong.empty(), context));
+        if (mark != null && rule.canHold(context)) {
             OptionalLong awaited = rule.awaitedBy(mark, dueMillis(CLOSE, window), context);
             if (awaited.isPresent()) {
-                held.hold(
-                        new HeldCorrections.Part<>(window, aggregate.add(null, value)),
-                        mark,
-                        awaited.getAsLong(),
-                        context);
+                held.hold(window, value, mark, awaited.getAsLong(), context);
                 return;
             }
+            addOvertaken(key, window, mark, OptionalLong.empty(), context);
         }
-        add(key, window, soFar -> aggregate.add(soFar, value), OptionalLong.empty(), context);
+        Addition<A> addition = soFar -> aggregate.add(soFar, value);
+        if (latenessMillis > 0) {
+            held.onPassed(window, addition, context);
+        }
+        add(key, window, addition, OptionalLong.empty(), context);
     }
 
-    private void merge(K key, long window, A part, OptionalLong awaited, Context context) {
-        BinaryOperator<A> merge = aggregate
-                .merge()
-                .orElseThrow(() -> new IllegalStateException("state " + byNumber.name()
-                        + " holds a late record as an aggregate; give the window's aggregate its merging(...) back"));
-        add(key, window, soFar -> soFar == null ? part : merge.apply(soFar, part), awaited, context);
+    private void addHeld(K key, Ticket ticket, Context context) {
+        OptionalLong awaited = OptionalLong.of(ticket.dueMillis());
+        Optional<Long> window = held.windowOf(ticket, context);
+        window.ifPresent(number -> addOvertaken(key, number, ticket.mark(), awaited, context));
+        held.take(ticket, context).ifPresent(addition -> add(key, window.orElseThrow(), addition, awaited, context));
+    }
+
+    /** This waits for the record's own turn. Earlier, it would put corrections into the closing result. */
+    private void addOvertaken(K key, long window, SourceMark mark, OptionalLong awaited, Context context) {
+        held.takeOvertaken(window, mark, addition -> add(key, window, addition, awaited, context), context);
+    }
+
+    /** Changes a window whose correction has been skipped. It has closed, so it has a cell unless that was its first record. */
+    private void addUnreported(HeldCorrections.Correction<A> correction, Context context) {
+        Cell<A> before = context.state(byNumber).get(correction.window());
+        if (before == null) {
+            await(DELETE, correction.window(), context);
+        }
+        context.state(byNumber)
+                .put(correction.window(), changed(before, correction.addition()).withoutResult(WindowUpdate.Kind.CORRECTION));
+    }
+
+    private Cell<A> changed(@Nullable Cell<A> before, Addition<A> addition) {
+        if (before == null) {
+            return new Cell<>(addition.to(null), null, false, false, 0);
+        }
+        // The aggregate's function may change the value that it is given.
+        A reported = before.isReported() ? aggregate.copyOf(before.value()) : before.reported();
+        return new Cell<>(addition.to(before.value()), reported, false, before.isClosed(), before.revision());
     }
 
     private void add(K key, long window, Addition<A> addition, OptionalLong awaited, Context context) {
         MapState<Long, Cell<A>> cells = context.state(byNumber);
         Cell<A> before = cells.get(window);
-        Cell<A> after;
         if (before == null) {
             awaitClose(window, awaited, context);
-            after = new Cell<>(addition.to(null), null, false, false, 0);
-        } else {
-            // The aggregate's function may change the value that it is given.
-            A reported = before.isReported() ? copyOf(before.value()) : before.reported();
-            after = new Cell<>(addition.to(before.value()), reported, false, before.isClosed(), before.revision());
         }
+        Cell<A> after = changed(before, addition);
         if (after.isClosed() || earlyMillis == AT_ONCE) {
             report(
                     key,
@@ -258,9 +276,9 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     private void report(
             K key, long window, Cell<A> cell, WindowUpdate.Kind kind, Optional<Long> turn, Context context) {
         long revision = cell.results() + 1;
-        Optional<A> previous = Optional.ofNullable(cell.isReported() ? copyOf(cell.value()) : cell.reported());
+        Optional<A> previous = Optional.ofNullable(cell.isReported() ? aggregate.copyOf(cell.value()) : cell.reported());
         // Later operators may change what they are given.
-        A value = copyOf(cell.value());
+        A value = aggregate.copyOf(cell.value());
         context.state(byNumber)
                 .put(window, new Cell<>(cell.value(), null, true, kind != WindowUpdate.Kind.EARLY, revision));
         Optional<SourceMark> mark = SourceMark.of(context);
@@ -292,11 +310,6 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
 
     private long dueMillis(char purpose, long window) {
         return tiling.endOf(window) - 1 + (purpose == DELETE ? latenessMillis : 0);
-    }
-
-    private A copyOf(A value) {
-        byte[] bytes = aggregate.codec().encode(value);
-        return aggregate.codec().decode(bytes, 0, bytes.length);
     }
 
     /** Two flags and the revision, and then the value, with the reported one if there is any. */

@@ -104,6 +104,11 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier, 
     }
 
     @Override
+    public boolean holdsEveryCorrection() {
+        return StoredFormats.holdsEveryCorrection(plain);
+    }
+
+    @Override
     public long bytesSoFar() {
         return plain.bytesSoFar();
     }

@@ -28,6 +28,12 @@ public enum Feature {
     /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
     SOURCE_MARKS(2),
 
+    /**
+     * Every window holds the records that were late for it, and a table's changes carry marks. An older build would merge a held record
+     * twice, and take a marked change for an event or an erasure.
+     */
+    LATE_TURNS(3),
+
     /** A record between stages may be the partial aggregate of several. An older build would take it for a bad record. */
     PARTIAL_AGGREGATES(1),
     /** A table loads the rows that lie on partitions which their keys had before the topic grew. */

@@ -11,6 +11,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.StageIds;
@@ -106,8 +107,11 @@ public final class StageLayout {
         return idOf(Keys.partition(stage.partitioner(), key, 0, key.length, partitions()));
     }
 
-    /** What a join keeps while one of its sides is ahead, if this is the name of some. An export has it as bytes. */
-    public Optional<State> ofJoin(String name) {
+    /** What a join or a window keeps in no schema while it holds records, if this is the name of some. An export has it as bytes. */
+    public Optional<State> ofHeldRecords(String name) {
+        if (name.equals(StoredFormats.HELD.name())) {
+            return Optional.of(new State(StoredFormats.HELD, Optional.empty()));
+        }
         Optional<State> state = JoinState.AS_BYTES.stream()
                 .filter(spec -> stage.tableLookup() != null && spec.name().equals(name))
                 .findAny()

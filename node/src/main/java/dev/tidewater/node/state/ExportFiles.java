@@ -14,7 +14,6 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.time.TimerHold;
-import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.node.importing.Cell;
 import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.Lanes;
@@ -312,11 +311,11 @@ public final class ExportFiles implements Import.Source {
 
     private Optional<Cell> readState(StageLayout stage, byte[] key, boolean isEntry, ExportLine line, long origin) {
         String name = line.text("state");
-        Optional<StageLayout.State> ofJoin = JoinState.includes(name) ? stage.ofJoin(name) : Optional.empty();
-        if (ofJoin.isPresent()) {
+        Optional<StageLayout.State> held = stage.ofHeldRecords(name);
+        if (held.isPresent()) {
             byte[] at = isEntry ? bytesOf(line, "at", Codecs.BYTES) : WHOLE;
             return Optional.of(
-                    Cell.of(key, ofJoin.get(), at, bytesOf(line, "value", Codecs.BYTES), OptionalLong.empty(), origin));
+                    Cell.of(key, held.get(), at, bytesOf(line, "value", Codecs.BYTES), OptionalLong.empty(), origin));
         }
         Object value = line.fields().get("value");
         boolean isAbandoned = Objects.equals(line.fields().get("abandoned"), true);

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.spi.StoredFormats;
+import dev.tidewater.engine.keyspace.Keys;
+import java.util.stream.IntStream;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
@@ -68,10 +72,89 @@ class LateTurnsTest {
                         .map(WindowUpdate::value)
                         .to(Rig.OUT));
         rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 300).send("left", "k", "a2", 30);
-        List<String> results = rig.watermark(200).results();
+        rig.send("left", "k", "a3", 20).send("left", otherSender(), "a4", 40);
 
-        assertThat(results).endsWith("a a1a2");
-        KnownBug.expectFailure("KN12", "a a1", () -> assertThat(results).containsExactly("a a1", "a a1a2"));
+        assertThat(rig.watermark(200).results()).containsExactly("a a1a4", "a a1a4a2", "a a1a4a2a3");
+        assertThat(rig.cells("window", "a", StoredFormats.HELD.name())).isZero();
+        assertThat(rig.cells("window", "a", "window.updates-100-late-1000")).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "NONE,true,false", "NONE,false,false", "NONE,true,true", "NONE,false,true", "MOVE,false,false", "CRASH,false,true"
+    })
+    void soItIsBehindAKeyByAndAnotherOperatorWithState(Disruption disruption, boolean merges, boolean isChained) {
+        Aggregate<String, Long> sum = Aggregate.of(Codecs.LONG, () -> 0L, (soFar, value) -> soFar + amountOf(value));
+        Rig rig = new Rig(disruption, 2, pipeline -> {
+            Flow<String, String> echoed = Rig.byLetter(left(pipeline)).reduce("echo", (_, value) -> value);
+            (isChained ? echoed.chained() : echoed.byKey())
+                    .window(HUNDREDS)
+                    .withUpdates()
+                    .aggregate("window", merges ? sum.merging(Long::sum) : sum)
+                    .map(update -> update.kind() + " " + update.value())
+                    .to(Rig.OUT);
+        });
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
+        rig.send("left", "k", "a20", 30).send("left", "k", "a300", 20).send("left", otherSender(), "a4000", 40);
+
+        assertThat(rig.watermark(200).results())
+                .containsExactly("a CLOSED 4001", "a CORRECTION 4021", "a CORRECTION 4321");
+    }
+
+    @Test
+    void thereItsLastResultHasTheRecordsInTheOrderInWhichThatOperatorMadeThem() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                2,
+                pipeline -> joinedUp(
+                                Rig.byLetter(left(pipeline))
+                                        .aggregate("number", Aggregate.count())
+                                        .map(String::valueOf)
+                                        .byKey(Codecs.STRING),
+                                HUNDREDS)
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a", 10).send("left", "k", "~", 300);
+        rig.send("left", "k", "a", 30).send("left", otherSender(), "a", 40);
+
+        assertThat(rig.watermark(200).results()).containsExactly("a CLOSED 13", "a CORRECTION 123");
+    }
+
+    @Test
+    void aWindowWithNeitherAMergeNorACodecForItsRecordsGivesEachCorrectionTheTotal() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                2,
+                pipeline -> Rig.byLetter(left(pipeline))
+                        .reduce("echo", (_, value) -> value)
+                        .map(LateTurnsTest::amountOf)
+                        .chained()
+                        .window(HUNDREDS)
+                        .withUpdates()
+                        .aggregate("window", Aggregate.of(Codecs.LONG, () -> 0L, Long::sum))
+                        .map(update -> update.kind() + " " + update.value())
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
+        rig.send("left", "k", "a20", 30).send("left", "k", "a300", 20).send("left", otherSender(), "a4000", 40);
+
+        assertThat(rig.watermark(200).results())
+                .containsExactly("a CLOSED 4001", "a CORRECTION 4321", "a CORRECTION 4321");
+    }
+
+    @Test
+    void aCorrectionThatWasLateForASecondWindowIsACorrectionThereToo() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                2,
+                pipeline -> joinedUp(Rig.byLetter(left(pipeline)), HUNDREDS)
+                        .byKey(Codecs.STRING)
+                        .window(Windows.tumbling(Duration.ofMillis(200)))
+                        .withUpdates()
+                        .aggregate("second", Aggregate.count())
+                        .map(update -> update.kind() + " " + update.value())
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 300).send("left", "k", "a2", 30);
+
+        assertThat(rig.watermark(150).watermark(400).results()).containsExactly("a CLOSED 1", "a CORRECTION 2");
     }
 
     @ParameterizedTest
@@ -183,6 +266,24 @@ class LateTurnsTest {
                         .to(Rig.OUT));
         rig.send("left", "k", "use", 50).send("right", "other", "200", 200).send("left", "~", "~", streamMillis);
         return rig.send("right", "k", "10", 210).watermark(400).results();
+    }
+
+    /** A key of the partition that {@code k} is not in. */
+    private static String otherSender() {
+        return IntStream.range(0, 99)
+                .mapToObj(number -> "k" + number)
+                .filter(key -> partitionOf(key) != partitionOf("k"))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static int partitionOf(String key) {
+        byte[] bytes = Codecs.STRING.encode(key);
+        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, 2);
+    }
+
+    private static long amountOf(String value) {
+        return value.length() == 1 ? 0 : Long.parseLong(value.substring(1));
     }
 
     private static Flow<String, String> left(Pipeline pipeline) {

@@ -6,7 +6,6 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
-import dev.tidewater.engine.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,7 @@ class LateChangeAfterAGrowthTest extends StagedRows {
         List<Long> behind = new LateChangeAfterAGrowthTest().joinedAfterALateChange(false);
 
         assertThat(ahead).containsExactly(NO_ROW);
-        KnownBug.expectFailure("TW6", "[1L]", () -> assertThat(behind).isEqualTo(ahead));
+        assertThat(behind).isEqualTo(ahead);
     }
 
     private List<Long> joinedAfterALateChange(boolean isOtherAhead) {

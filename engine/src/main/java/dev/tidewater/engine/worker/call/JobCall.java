@@ -67,6 +67,7 @@ import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -165,7 +166,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         this.stage = stage;
         this.lookups = new CallLookups(stage);
-        this.marker = new SourceMarker(job, stage);
+        this.marker = new SourceMarker(job, stage, () -> features.has(Feature.LATE_TURNS));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -192,6 +193,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     @Override
     public boolean notesEarlyTimers() {
         return features.has(Feature.NOTED_EARLY_TIMERS);
+    }
+
+    @Override
+    public boolean holdsEveryCorrection() {
+        return features.has(Feature.LATE_TURNS);
     }
 
     void placeBy(SourcePlace.Finder ofRange) {
@@ -527,7 +533,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     private void check(StateSpec spec) {
-        if (stage.isInternal() && JoinState.includes(spec.name())) {
+        if ((stage.isInternal() && JoinState.includes(spec.name())) || spec.name().equals(StoredFormats.HELD.name())) {
             return;
         }
         Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
@@ -629,11 +635,14 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                     decodedKey = decodeKey(batch, index);
                     value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
                 }
-                boolean keepsItsTime = versionLoads != null
-                        && batch.offsets()[index] < versionLoads.endOf(partition)
-                        && i == stage.onLate().size() - 1;
-                // By its own partition's watermark, it could come after what its key has since sent to a new one.
+                boolean isLast = i == stage.onLate().size() - 1;
+                boolean keepsItsTime =
+                        isLast && versionLoads != null && batch.offsets()[index] < versionLoads.endOf(partition);
+                // Its own partition's watermark may be higher. That goes in the mark, since its key's next change may pull it ahead.
                 timestampMillis = keepsItsTime ? timestampMillis : Math.max(timestampMillis, watermark.millis() + 1);
+                if (isLast) {
+                    sourceMark = marker.markOfChange(batch, index, keepsItsTime ? OptionalLong.empty() : OptionalLong.of(timestampMillis), watermark, places);
+                }
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;

@@ -11,18 +11,25 @@ import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the {@link SourceMark} of a stage's record. Only a job whose operators in event time take late records has any. */
+/**
+ * Finds the {@link SourceMark} of a stage's record. A stream has marks only if the job's operators in event time take late records, and a
+ * table only if its topic has grown.
+ */
 final class SourceMarker {
     private final Stage<?, ?> stage;
+    private final BooleanSupplier mayMarkChanges;
 
-    /** Null unless the stage makes marks. */
+    /** Null unless the stage marks the events of a stream. */
     private final @Nullable EventTime<?> time;
 
-    SourceMarker(Job job, Stage<?, ?> stage) {
+    SourceMarker(Job job, Stage<?, ?> stage, BooleanSupplier mayMarkChanges) {
         EventTime<?> own = stage.eventTime();
         this.stage = stage;
+        this.mayMarkChanges = mayMarkChanges;
         this.time = own != null && !own.allowedLateness().isZero() && SourceMark.isNeededBy(job) ? own : null;
     }
 
@@ -33,18 +40,37 @@ final class SourceMarker {
             return Envelope.sourceMarkOf(records, index);
         }
         if (time == null) {
+            return markOfChange(records, index, OptionalLong.empty(), watermark, places);
+        }
+        SourcePlace place = places.placeOf(records, index, watermark);
+        // A stage with no late topic lets through what is too late, and its windows must last.
+        long metMillis = place.watermark().hasReached(millis)
+                ? Math.min(place.watermark().millis(), time.tooLateFrom(millis) - 1)
+                : SourceMark.ON_TIME;
+        return markAt(place, metMillis, records, index);
+    }
+
+    /**
+     * The same for a change of a table that is joined as of event time.
+     *
+     * @param lateMillis the timestamp that a late change has been given. It is empty if the change counts from its own time
+     */
+    Optional<SourceMark> markOfChange(
+            Records records, int index, OptionalLong lateMillis, Watermark watermark, SourcePlace.Finder places) {
+        if (!stage.readsVersions() || !mayMarkChanges.getAsBoolean()) {
             return Optional.empty();
         }
         SourcePlace place = places.placeOf(records, index, watermark);
-        boolean isLate = place.watermark().hasReached(millis);
+        boolean countsLater = lateMillis.isPresent() && place.watermark().hasReached(lateMillis.getAsLong());
+        return markAt(place, countsLater ? place.watermark().millis() : SourceMark.ON_TIME, records, index);
+    }
+
+    private Optional<SourceMark> markAt(SourcePlace place, long metMillis, Records records, int index) {
         // Unless keys choose their partitions, records of two generations are in no order.
         int generation = stage.partitioner() == Partitioner.NONE ? 0 : place.generation();
-        if (!isLate && generation == 0) {
+        if (metMillis == SourceMark.ON_TIME && generation == 0) {
             return Optional.empty();
         }
-        // A stage with no late topic lets through what is too late, and its windows must last.
-        long metMillis =
-                isLate ? Math.min(place.watermark().millis(), time.tooLateFrom(millis) - 1) : SourceMark.ON_TIME;
         int keyLength = records.keyLengths()[index];
         int keyHash = keyLength < 0 ? 0 : Keys.hash(records.data(), records.keyStarts()[index], keyLength);
         return Optional.of(new SourceMark(
