@@ -40,6 +40,7 @@
 - [The disk as a cache](decisions/disk-as-a-cache.md)
 - [Draining on SIGTERM](decisions/draining.md)
 - [Filters of map entries](decisions/entry-filters.md)
+- [Every window holds its late records](decisions/every-window-holds.md)
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Exact inputs, and one identity for a key](decisions/exact-inputs-and-keys.md)
 - [A skip of an operator's timer gives up one thing](decisions/exact-skips.md)

@@ -1,12 +1,12 @@
 # ER1. Timing can still decide whether an erasure drops a late record
 
-**Open.** Whether `erasedBy` drops an old record can depend on timing if the record is among the first of a partition that its topic has just gained, or is a correction of one of the windows that KN12 names.
+**Open.** Whether `erasedBy` drops an old record can depend on timing if the record is among the first of a partition that its topic has just gained.
 
 Found while fixing [JB5](bug-JB5-erasure-differs-in-a-backlog.md).
 
 ## A window's corrections: fixed
 They had no mark, so the erasure judged them as they arrived. They now carry [the turn of the record that caused them](../decisions/late-records-take-turns.md).
-All six cases of `LateTurnsTest.anErasureDropsTheLateResultsOfAWindowWhicheverTopicIsAhead` fail without that.
+All six cases of `LateTurnsTest.anErasureDropsTheLateResultsOfAWindowWhicheverTopicIsAhead` fail without that. At feature level 3 that holds for every window, including those that [KN12](bug-KN12-results-that-depend-on-timing.md) had left out.
 
 ## The first records of a new partition: two runs look alike
 A new partition begins with the watermark that the job had when it noticed the growth, which is lower if the job was behind.

@@ -1,6 +1,6 @@
 # KN12. Some results depend on timing
 
-**Open.** If a table has a time field and `idleAfter`, timing decides which records of `joinAsOf` see a late change. Timing can also decide whether a late record is in a window's closing result or in a correction, if the aggregate has no `merging`, or if a `keyBy` and another operator with state come before the window.
+**Fixed.** At feature level 3, the log alone decides whether a late record is in a window's closing result or in a correction. What idleness does to a table's late change is a stated choice.
 
 Listed in an outside reading of d85756c7. All three of its parts have since been reproduced.
 
@@ -10,14 +10,17 @@ A stage with a time to live in event time now asks for every mark while it has a
 
 **Cost.** If its watermarks move while it is idle, such a job sends as many marks as a busy one. No message is added, and outputs get none.
 
-## A window's kind of result: fixed for most jobs
+## A window's kind of result: fixed
 Behind a `keyBy` the window went by its own stage's watermark, which is lower while another partition is behind. It now holds a record that was late for it at the source
-until it has closed. See [the decision](../decisions/late-records-take-turns.md), which also says why two kinds of job are left out. Their last result is the same in every run.
+until it has closed. See [the decision](../decisions/late-records-take-turns.md).
 
-`LateTurnsTest` fails without the fix. `HeldCorrectionsTest` has graph changes and a growth, and `SkipsInOperatorsTest` a skip.
-`LateTurnsTest.soItIsForAnAggregateThatCannotMerge` is expected to fail.
+That first fix left out aggregates with no `merging`, and windows behind a `keyBy` and another operator with state. [They now hold records too](../decisions/every-window-holds.md). Two more cases showed on the way.
+- A window gave its correction the turn of its own stage's watermark, so timing decided what a second window made of it.
+- After a growth, a moved key's late record pulled the key's held ones into the closing result, although it had to wait itself.
 
-## A late change of a table that may go idle: not fixed
+`LateTurnsTest` fails without the fix. `HeldCorrectionsTest` has graph changes and a rise of the level, `HeldCorrectionsAfterAGrowthTest` has growths, and `SkipsInOperatorsTest` has skips.
+
+## A late change of a table that may go idle: a choice
 The join dates such a change back for all the records that it still holds. A job that keeps up has joined some of those before the change was sent, so the only answer that is the same in every run is that none sees it.
 
 We tried that. It gave equal answers, but two of the three right prices in `TariffsTest.aBackfillFindsEveryVersionOfASnapshotInKeyOrder` became "none": a snapshot that is written after the job began is late as a whole.
@@ -29,4 +32,4 @@ It too gave equal answers, and lost the same two prices, in calm as well as with
 **Two runs look alike.** A record of the time 50 has no row, and both watermarks have passed 50. In one run no row ever comes, and the join must give "none". In the other, the rest of a snapshot is sent a moment later, with a row of the time 10.
 A job that keeps up has read the same in both, so it gives "none" in both. A job that is behind can agree with it only by ignoring a row that it has, which makes today's right backfills wrong.
 
-`LateTurnsTest.aLateChangeOfATableThatMayGoIdleCountsForTheSameRecordsWhicheverTopicIsAhead` is expected to fail.
+So the rule stays, for jobs that ask for idleness. `LateTurnsTest.aLateChangeOfATableThatMayGoIdleCountsForTheRecordsThatTheJoinStillHolds` asserts it.

@@ -22,3 +22,7 @@ Only feature level 2 stores such records. One that 304bd8cc0 left waiting still 
 On real processes, a case like the first gave 1 result in 62 s on 304bd8cc0, and all 60,008 in 4 s with the fix. That is one run of each.
 
 **Cost.** A record of a gained partition begins one scan for each growth before it, where it began one in all. A waiting record's key is 7 bytes shorter. Neither depends on the number of workers or output partitions.
+
+## Windows had it too
+Each record of a moved key read all the corrections that its key had waiting, in `HeldCorrections.takeOvertaken`. At feature level 3 `HeldIndex` lists them by window, origin and generation, so a record reads only those that it takes.
+`HeldCorrectionsAfterAGrowthTest.aMovedKeysRecordsDoNotEachReadAllThatItHasWaiting` counts the reads. Corrections that were held at level 2 have no entry, and are searched as before until their turn has come.

@@ -21,14 +21,12 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 ## Since d85756c7
 - A dry call takes a pending schema for acceptance.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
-- A change of meaning under the same codec still reaches the events that a kept operator holds.
 - [KN5's question](../../docs/time.md#one-wrong-time) may be asked of a sound, sparse backlog that has one straggler.
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
 - One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
 - The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
 - `savepoint copy` once ended with a `NullPointerException` on an S3 that was failing.
-- `HeldCorrections.takeOvertaken` reads a moved key's held cells again for each of its new records, as in [WV4](bug-WV4-quadratic-join-after-a-growth.md).
 - After `--recover-job`, an old fallback may need records that have been trimmed from a topic between stages.
 - A restore does not carry standing skips of timers, or of records between stages, so the job blocks there again.
 - librdkafka keeps a record for 300 s, but a job counts one as held up by an outage only within three minutes, and may ask after that.

@@ -21,6 +21,8 @@ A record is held for each window by itself, so that it keeps its place in a slid
 | The window's own map, as the aggregate of one record. | Chosen. It needs a merge, so other aggregates take a record as it arrives. Reads by name and exports show the cell under a number below -2^62. |
 
 ## When not to wait
+Windows now [hold in every job](every-window-holds.md). This is the rule below feature level 3, and for joins.
+
 Behind a `keyBy`, a `reduce` numbers the records of several partitions as they come. To sort its results by their marks would put a count of 6 before that of 5. `Arrival` finds such jobs.
 Their windows hold nothing, and their joins keep each mark beside a record that waits among the others.
 

@@ -16,4 +16,8 @@ No order empties a join whose two sides come from one stage: reading on for the 
 
 A savepoint cannot be emptied. A restore already refuses other stages, another wiring and another format between stages, so it needed no new rule.
 
+## A new meaning under the same format
+An operator that waits for the watermark cannot be emptied, so new code finishes its records. If that code counts in cents where the old counted in euros, a held 7 becomes 7 cents, as a stored sum would.
+Code that only computes the same amounts in another way looks the same from outside, and must be let in. So the codec has to say it: a new `format()` is refused unless it reads the old one, and can then convert. `ChangedMeaningTest` has all three cases.
+
 `closing.pml` models held events and closing offsets. It was written after the code, and found nothing new. `ClosingCutTest` and its planted bugs cover the code.

@@ -24,6 +24,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A skip of an operator's timer gives up one record or result, and what follows goes on. */
@@ -78,6 +79,29 @@ class SkipsInOperatorsTest {
         job.skipWhatBlocks();
 
         assertThat(job.valuesIn("out")).containsExactly("set@1", "abort@10");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"abad, abadc", "abadc, abad"})
+    void aWindowThatCannotMergeGivesUpOnlyTheResultOfAHeldRecord(String refused, String given) {
+        OperatedJob job = new OperatedJob(pipeline -> pipeline.from(timed("in", 1_000))
+                .byKey()
+                .connect(pipeline.from(timed("slow", 0)).byKey())
+                .window(Windows.tumbling(Duration.ofMillis(100)))
+                .withUpdates()
+                .aggregate(
+                        "all",
+                        Aggregate.<Either<String, String>, String>of(
+                                Codecs.STRING, () -> "", (soFar, next) -> soFar + next.fold(text -> text, _ -> "")))
+                .map(update -> sound(update.value().equals(refused) ? "bad" : update.value())));
+        job.send("in", 10, "a");
+        job.send("in", 500, "");
+        job.send("in", 20, "bad", "c");
+        job.send("slow", 500, "");
+        job.skipWhatBlocks();
+        job.send("in", 30, "d");
+
+        assertThat(job.valuesIn("out")).containsExactly("a", given, "abadcd");
     }
 
     @Test

@@ -14,6 +14,7 @@ final class CorrectionRule {
     private final boolean merges;
     private final Arrival arrival;
     private final boolean hasOneSender;
+    private final int depth;
     /** What its results lead to is known only once the job is whole. */
     private @Nullable StagePlan<?, ?> stage;
 
@@ -21,12 +22,14 @@ final class CorrectionRule {
      * @param isBehindErasure which gives it each record in its turn already
      * @param merges whether its aggregate can
      * @param hasOneSender see {@link Route#keepsSourceKey}
+     * @param depth see {@link Chain}
      */
-    CorrectionRule(boolean isBehindErasure, boolean merges, Arrival arrival, boolean hasOneSender) {
+    CorrectionRule(boolean isBehindErasure, boolean merges, Arrival arrival, boolean hasOneSender, int depth) {
         this.isBehindErasure = isBehindErasure;
         this.merges = merges;
         this.arrival = arrival;
         this.hasOneSender = hasOneSender;
+        this.depth = depth;
     }
 
     void placeIn(StagePlan<?, ?> home) {
@@ -79,6 +82,7 @@ final class CorrectionRule {
     }
 
     private boolean goesByMarks(Context context) {
-        return isBehindErasure || (canHold(context) && Objects.requireNonNull(stage).leadsToTurns());
+        return isBehindErasure
+                || (canHold(context) && Objects.requireNonNull(stage).leadsToTurnsFrom(depth));
     }
 }

@@ -120,7 +120,8 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     @Override
     public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
         if (either instanceof Either.Right<V, Boolean> change) {
-            LateChanges.Placer<Either<V, Boolean>> placer = (erasure, millis, vacated) -> order.hold(erasure, millis, context);
+            LateChanges.Placer<Either<V, Boolean>> placer =
+                    (erasure, millis, vacated) -> order.hold(erasure, millis, context);
             if (change.value()) {
                 order.changes().hold(either, LateChanges.timeOf(context), placer, either, context);
             } else {

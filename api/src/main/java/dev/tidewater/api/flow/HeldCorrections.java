@@ -78,13 +78,13 @@ final class HeldCorrections<V, A> {
                 .orElse(first);
         boolean merges = aggregate.merge().isPresent();
         if (isIndexed) {
-            index.put(window, mark, number, merges || rule.hasOneSender() ? null : value, context);
+            index.put(window, mark, number, merges ? null : value, context);
         }
         A alone = aggregate.copyOf(aggregate.add(null, value));
         A snapshot = null;
         if (rule.needsTotal()) {
             A total = totals.addHeld(window, soFar -> aggregate.add(soFar, value), context);
-            snapshot = !merges && rule.hasOneSender() ? aggregate.copyOf(total) : null;
+            snapshot = !merges && !index.keepsRecords() && rule.hasOneSender() ? aggregate.copyOf(total) : null;
         }
         context.state(cells).put(number, new Cell<>(alone, snapshot, false, rule.needsTotal(), window));
         context.timers().set(new Ticket(dueMillis, mark, number, context.timestampMillis()).toTimer(tagStart));

@@ -36,6 +36,10 @@ final class HeldIndex<V> {
         this.codec = codec;
     }
 
+    boolean keepsRecords() {
+        return codec != null;
+    }
+
     /** @param record null if it need not be kept. Nor is it if it has no codec */
     void put(long window, SourceMark mark, long number, @Nullable V record, Context context) {
         entries(context).put(keyOf(window, mark.origin(), mark.generation(), number), encode(record));

@@ -212,14 +212,14 @@ public final class KeyedFlow<K, V> {
 
     /** The rule for a window with updates that is about to be attached. The windows before it then give it their records' turns. */
     CorrectionRule correctionRule(boolean merges) {
-        if (route.home() == null || route.depth() > 0) {
-            senders().forEach(StagePlan::leadToTurns);
-        }
-        return new CorrectionRule(isErased(), merges, arrival(), route.keepsSourceKey());
+        senders().forEach(sender -> sender.leadToTurnsAt(route.home() == null ? Integer.MAX_VALUE : route.depth()));
+        return new CorrectionRule(isErased(), merges, arrival(), route.keepsSourceKey(), route.depth());
     }
 
-    @Nullable Codec<V> valueCodecIfKnown() {
-        return route.valueCodec();
+    /** Null if the values have none, or have the codec of an input, which need not be able to write. */
+    @Nullable
+    Codec<V> codecToStoreWith() {
+        return route.home() != null && route.depth() == 0 ? null : route.valueCodec();
     }
 
     Codec<V> valueCodec() {
@@ -282,7 +282,7 @@ public final class KeyedFlow<K, V> {
         if (operator instanceof Processing<K, V, ?> function && function.handlesTimers()) {
             stage.builder().erasingFunctionsTimers();
         }
-        senders().forEach(StagePlan::leadToTurns);
+        senders().forEach(sender -> sender.leadToTurnsAt(Integer.MAX_VALUE));
         stage.joinsStreamFrom(route);
         return stage;
     }
@@ -291,7 +291,9 @@ public final class KeyedFlow<K, V> {
     private static <K, T> Route<K, Boolean> deletionsOf(KeyedFlow<K, Optional<T>> changes) {
         return changes.route
                 .filter((change, context) -> change.isEmpty()
-                        || SourceMark.of(context).filter(mark -> mark.generation() > 0).isPresent())
+                        || SourceMark.of(context)
+                                .filter(mark -> mark.generation() > 0)
+                                .isPresent())
                 .map(Optional::isEmpty, Codecs.BOOLEAN);
     }
 

@@ -48,7 +48,10 @@ final class StagePlan<K, V> {
     private boolean isTable;
     private boolean makesTable;
     private boolean leadsToTable;
-    private boolean leadsToTurns;
+
+    /** Its operators of a lesser {@linkplain Chain depth} lead to one that takes late records in turn. */
+    private int turnsDepth;
+
     private boolean hasChain;
     private boolean needsEveryRecord;
     private boolean keepsSourceKey;
@@ -105,14 +108,20 @@ final class StagePlan<K, V> {
         }
     }
 
-    /** Says that this stage's results reach an erasure or a window with updates, which places a late one by the watermark that it met. */
-    void leadToTurns() {
-        leadsToTurns = true;
-        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(StagePlan::leadToTurns);
+    /**
+     * Says that this stage's records reach an erasure or a window with updates, which places a late one by the watermark that it met.
+     *
+     * @param depth that operator's, or the highest number if it is in a later stage
+     */
+    void leadToTurnsAt(int depth) {
+        turnsDepth = Math.max(turnsDepth, depth);
+        senders.stream()
+                .filter(sender -> !onlyRows.contains(sender))
+                .forEach(sender -> sender.leadToTurnsAt(Integer.MAX_VALUE));
     }
 
-    boolean leadsToTurns() {
-        return leadsToTurns;
+    boolean leadsToTurnsFrom(int depth) {
+        return depth < turnsDepth;
     }
 
     void needEveryRecord() {

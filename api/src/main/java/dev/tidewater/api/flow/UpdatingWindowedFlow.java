@@ -40,7 +40,14 @@ public final class UpdatingWindowedFlow<K, V> {
                 name,
                 null,
                 (named, next) -> new UpdatingWindows<>(
-                        named, tiling, earlyMillis, flow.allowedLatenessMillis(), rule, flow.valueCodecIfKnown(), aggregate, next));
+                        named,
+                        tiling,
+                        earlyMillis,
+                        flow.allowedLatenessMillis(),
+                        rule,
+                        flow.codecToStoreWith(),
+                        aggregate,
+                        next));
         rule.placeIn(updates.stage());
         return updates;
     }

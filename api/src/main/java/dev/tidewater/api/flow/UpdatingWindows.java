@@ -95,7 +95,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         this.earlyMillis = earlyMillis;
         this.latenessMillis = latenessMillis;
         this.rule = rule;
-        this.held = new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, new HeldIndex<>(state, recordCodec));
+        this.held =
+                new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, new HeldIndex<>(state, recordCodec));
         this.aggregate = aggregate;
         this.next = next;
     }
@@ -219,7 +220,9 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
             await(DELETE, correction.window(), context);
         }
         context.state(byNumber)
-                .put(correction.window(), changed(before, correction.addition()).withoutResult(WindowUpdate.Kind.CORRECTION));
+                .put(
+                        correction.window(),
+                        changed(before, correction.addition()).withoutResult(WindowUpdate.Kind.CORRECTION));
     }
 
     private Cell<A> changed(@Nullable Cell<A> before, Addition<A> addition) {
@@ -276,7 +279,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     private void report(
             K key, long window, Cell<A> cell, WindowUpdate.Kind kind, Optional<Long> turn, Context context) {
         long revision = cell.results() + 1;
-        Optional<A> previous = Optional.ofNullable(cell.isReported() ? aggregate.copyOf(cell.value()) : cell.reported());
+        Optional<A> previous =
+                Optional.ofNullable(cell.isReported() ? aggregate.copyOf(cell.value()) : cell.reported());
         // Later operators may change what they are given.
         A value = aggregate.copyOf(cell.value());
         context.state(byNumber)

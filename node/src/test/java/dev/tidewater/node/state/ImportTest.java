@@ -322,6 +322,17 @@ class ImportTest {
     }
 
     @Test
+    void theRecordsThatAWindowHoldsSurviveAnExport() throws IOException {
+        String held =
+                "{'type':'entry','stage':'users','key':'u1','state':'\\u0001held','at':{'base64':'AQI='},'value':{'base64':'Aw=='}}";
+        Savepoint first =
+                write("first", new ExportFiles(List.of(file("held", List.of(held.replace('\'', '"'))))), OFFSETS);
+        Savepoint second = write("second", new ExportFiles(List.of(file("again", export(first)))), OFFSETS);
+
+        assertThat(cellsOf(second)).hasSize(1).isEqualTo(cellsOf(first));
+    }
+
+    @Test
     void shardsAreNoSavepointUntilAllAreJoined() throws IOException {
         SavepointId id = new SavepointId("sharded");
         StoredSavepoints stored = new StoredSavepoints(store);

@@ -533,7 +533,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     private void check(StateSpec spec) {
-        if ((stage.isInternal() && JoinState.includes(spec.name())) || spec.name().equals(StoredFormats.HELD.name())) {
+        if ((stage.isInternal() && JoinState.includes(spec.name()))
+                || spec.name().equals(StoredFormats.HELD.name())) {
             return;
         }
         Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
@@ -638,10 +639,16 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 boolean isLast = i == stage.onLate().size() - 1;
                 boolean keepsItsTime =
                         isLast && versionLoads != null && batch.offsets()[index] < versionLoads.endOf(partition);
-                // Its own partition's watermark may be higher. That goes in the mark, since its key's next change may pull it ahead.
+                // Its own partition's watermark may be higher. That goes in the mark, since its key's next change may
+                // pull it ahead.
                 timestampMillis = keepsItsTime ? timestampMillis : Math.max(timestampMillis, watermark.millis() + 1);
                 if (isLast) {
-                    sourceMark = marker.markOfChange(batch, index, keepsItsTime ? OptionalLong.empty() : OptionalLong.of(timestampMillis), watermark, places);
+                    sourceMark = marker.markOfChange(
+                            batch,
+                            index,
+                            keepsItsTime ? OptionalLong.empty() : OptionalLong.of(timestampMillis),
+                            watermark,
+                            places);
                 }
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
