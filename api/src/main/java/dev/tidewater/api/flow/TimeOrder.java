@@ -335,7 +335,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     /** A sort key ends with its record's number. */
     private V open(Map.Entry<byte[], V> record, Context context) {
         if (operator instanceof Arranging<K, V> arranging && arranging.notesMarks()) {
-            marked.takeNote(ByteBuffer.wrap(record.getKey()).getLong(record.getKey().length - Long.BYTES), context);
+            byte[] sortKey = record.getKey();
+            marked.takeNote(Codecs.LONG.decode(sortKey, sortKey.length - Long.BYTES, Long.BYTES), context);
         }
         return record.getValue();
     }

@@ -106,6 +106,24 @@ class LateTurnsTest {
     }
 
     @Test
+    void aJoinAsOfOnTheWayDoesNotLoseThatItWasLate() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> joinedUp(
+                                Rig.byLetter(left(pipeline))
+                                        .reduce("echo", (_, value) -> value)
+                                        .byKey()
+                                        .joinAsOf("join", pipeline.table(Rig.topic("right")), (value, _) -> value)
+                                        .byKey(Codecs.STRING),
+                                HUNDREDS)
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 300).send("left", "k", "a2", 30);
+
+        assertThat(rig.watermark(400).results()).containsExactly("a CLOSED a1", "a CORRECTION a1a2");
+        assertThat(rig.cells("join", "a", "join.waiting-sorted")).isZero();
+    }
+
+    @Test
     void thereItsLastResultHasTheRecordsInTheOrderInWhichThatOperatorMadeThem() {
         Rig rig = new Rig(
                 Disruption.NONE,
