@@ -52,8 +52,6 @@ public enum Trait {
                     case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
 
                     case LATE_RATES_AFTER_A_GROWTH -> "TW6";
-                    case LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE -> "KN12";
-                    case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION -> "KN12";
 
                     case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
 
