@@ -512,6 +512,7 @@
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
+- [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
 - [OX1. A new join got an empty table if a kept stage followed it](bugs/bug-OX1-new-join-gets-an-empty-table.md)
 - [OX2. An added table gave a kept join's backlog rows from its future](bugs/bug-OX2-added-table-moves-a-load.md)
 - [OX3. An import let a kept join go on with another table's rows](bugs/bug-OX3-import-gives-a-join-another-table.md)

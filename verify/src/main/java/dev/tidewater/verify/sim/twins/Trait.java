@@ -51,7 +51,7 @@ public enum Trait {
                     case LATE_USES_OF_MOVED_KEYS -> "LX3";
                     case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
 
-                    case LATE_RATES_AFTER_A_GROWTH -> "TW6";
+                    case LATE_RATES_AFTER_A_GROWTH -> "ER1";
 
                     case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
 
