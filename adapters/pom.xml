@@ -105,6 +105,19 @@
       <artifactId>kafka-clients</artifactId>
     </dependency>
     <dependency>
+      <!-- For a test's stand-in for tiered storage. -->
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-storage-api</artifactId>
+      <version>${kafka.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <!-- Kafka's OAUTHBEARER login needs it, and kafka-clients does not declare it. -->
       <groupId>org.bitbucket.b_c</groupId>
       <artifactId>jose4j</artifactId>

@@ -237,8 +237,13 @@ final class BrokerReads {
                 // To the front: only a response's first batch may exceed its limit.
                 waiting.addFirst(crowdedOut ? read.crowdedOutAt(now) : read.dueAt(now + RETRY_MILLIS));
             } else {
-                long end = Fetch.share(read.leader(), response).highWatermark();
-                read.then().accept(Result.ok(sealed(FetchedRecords.none(read.offset(), end), read, visit)));
+                PartitionData share = Fetch.share(read.leader(), response);
+                Records none = sealed(FetchedRecords.none(read.offset(), share.highWatermark()), read, visit);
+                offsets.confirmEmptiness(
+                        read.leader(),
+                        read.offset(),
+                        share.lastStableOffset(),
+                        result -> read.then().accept(result.map(_ -> none)));
                 expectAgain(lane, read);
             }
         }

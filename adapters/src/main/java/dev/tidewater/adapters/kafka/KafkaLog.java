@@ -59,6 +59,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Compressors compressors;
     private final SharedRequests<ProducerFences.Fence, Boolean> fences;
     private final SharedRequests<ProducerStates.Of, List<ProducerState>> producers;
+    private final BatchFetches fetches;
     private final SharedScans scans;
     private final IoThread io;
 
@@ -95,7 +96,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         compressors = new Compressors(config.originals());
         fences = new SharedRequests<>(new ProducerFences(connections));
         producers = new SharedRequests<>(new ProducerStates(connections));
-        scans = new SharedScans(connections);
+        fetches = new BatchFetches(connections, offsets);
+        scans = new SharedScans(fetches);
         io = new IoThread(loop, timers, connections, this::dispatch);
     }
 
@@ -228,7 +230,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     public void isPlainRecord(Partition partition, long offset, Consumer<Result<Boolean>> then) {
         Consumer<Result<Boolean>> answer = routes.watching(io.onLoop(then));
         io.submit(() -> routes.find(
-                partition, Answers.onOk(answer, leader -> PlainRecordCheck.run(connections, leader, offset, answer))));
+                partition, Answers.onOk(answer, leader -> PlainRecordCheck.run(fetches, leader, offset, answer))));
     }
 
     @Override
@@ -414,8 +416,8 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
         Consumer<Result<Optional<Receipt.Batch>>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> find = leader ->
-                ReceiptCheck.findBatch(connections, leader, receipt.end().offset(), answer);
+        Consumer<Leader> find =
+                leader -> ReceiptCheck.findBatch(fetches, leader, receipt.end().offset(), answer);
         io.submit(() -> routes.find(receipt.partition(), Answers.onOk(answer, find)));
     }
 
@@ -435,7 +437,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
         Consumer<Result<List<LateCopy.Repeat>>> answer = routes.watching(io.onLoop(then));
-        Consumer<Leader> search = leader -> new RepeatSearch(connections, leader, copy, answer).start(offsets, from);
+        Consumer<Leader> search = leader -> new RepeatSearch(fetches, leader, copy, answer).start(offsets, from);
         io.submit(() -> routes.find(copy.partition(), Answers.onOk(answer, search)));
     }
 

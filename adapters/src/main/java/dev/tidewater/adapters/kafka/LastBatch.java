@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -55,16 +54,8 @@ record LastBatch(Connections connections, Offsets offsets, Leader leader, long o
     }
 
     void check(Consumer<Result<Done>> then) {
-        Fetch fetch = new Fetch();
-        // A response's first batch comes whole, whatever the limit.
-        fetch.add(leader, offset - 1, 1);
-        fetch.send(
-                connections,
-                leader.broker(),
-                Lane.READ,
-                IsolationLevel.READ_UNCOMMITTED,
-                0,
-                Answers.onOk(then, response -> compare(Fetch.share(leader, response), then)));
+        new BatchFetches(connections, offsets)
+                .fetch(leader, offset - 1, 1, Answers.onOk(then, share -> compare(share, then)));
     }
 
     private void compare(PartitionData share, Consumer<Result<Done>> then) {

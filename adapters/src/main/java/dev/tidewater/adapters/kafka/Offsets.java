@@ -113,6 +113,30 @@ final class Offsets {
         epochEnds.add(leader, epoch, then);
     }
 
+    /**
+     * Fails unless a fetch that brought no batch and no error shows that there is none. Before the end, that is so only on the broker's own
+     * disk, where compaction may have left nothing. A read from tiered storage also ends like that if it is late, or over its quota.
+     *
+     * @param end as far as that fetch could have read
+     */
+    void confirmEmptiness(Leader leader, long offset, long end, Consumer<Result<Result.Done>> then) {
+        if (offset >= end) {
+            then.accept(Answers.DONE);
+            return;
+        }
+        queries.add(
+                leader,
+                ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP,
+                Answers.onOk(
+                        then,
+                        localStart -> then.accept(
+                                0 <= localStart && localStart <= offset
+                                        ? Answers.DONE
+                                        : Answers.unavailable(
+                                                leader.partition() + " gave nothing at offset " + offset
+                                                        + ", which is in tiered storage. That is slow, or over remote.log.manager.fetch.max.bytes.per.second"))));
+    }
+
     /** Answers a call that was told "out of range", which does not say on which side. */
     <T> void explainOutOfRange(Partition partition, long offset, Consumer<Result<T>> then) {
         Consumer<Result<Log.Extent>> explain = Answers.onOk(then, extent -> {

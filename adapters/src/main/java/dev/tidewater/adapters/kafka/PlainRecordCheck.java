@@ -12,9 +12,9 @@ import org.apache.kafka.common.requests.FetchResponse;
 final class PlainRecordCheck {
     private PlainRecordCheck() {}
 
-    static void run(Connections connections, Leader leader, long offset, Consumer<Result<Boolean>> then) {
+    static void run(BatchFetches fetches, Leader leader, long offset, Consumer<Result<Boolean>> then) {
         ReceiptCheck.fetchBatchAt(
-                connections, leader, offset, Answers.onOk(then, share -> then.accept(judge(leader, share, offset))));
+                fetches, leader, offset, Answers.onOk(then, share -> then.accept(judge(leader, share, offset))));
     }
 
     private static Result<Boolean> judge(Leader leader, PartitionData share, long offset) {

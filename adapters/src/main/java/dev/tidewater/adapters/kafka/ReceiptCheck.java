@@ -4,7 +4,6 @@ import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -47,25 +46,16 @@ final class ReceiptCheck {
     }
 
     static void findBatch(
-            Connections connections, Leader leader, long end, Consumer<Result<Optional<Receipt.Batch>>> then) {
+            BatchFetches fetches, Leader leader, long end, Consumer<Result<Optional<Receipt.Batch>>> then) {
         fetchBatchAt(
-                connections,
+                fetches,
                 leader,
                 Math.max(0, end - 1),
                 Answers.onOk(then, share -> then.accept(batchEndingAt(end, leader, share))));
     }
 
-    static void fetchBatchAt(
-            Connections connections, Leader leader, long offset, Consumer<Result<PartitionData>> then) {
-        Fetch fetch = new Fetch();
-        fetch.add(leader, offset, FETCH_BYTES);
-        fetch.send(
-                connections,
-                leader.broker(),
-                Lane.READ,
-                IsolationLevel.READ_UNCOMMITTED,
-                0,
-                result -> then.accept(result.map(response -> Fetch.share(leader, response))));
+    static void fetchBatchAt(BatchFetches fetches, Leader leader, long offset, Consumer<Result<PartitionData>> then) {
+        fetches.fetch(leader, offset, FETCH_BYTES, then);
     }
 
     private static Result<Optional<Receipt.Batch>> batchEndingAt(long end, Leader leader, PartitionData share) {
@@ -132,7 +122,7 @@ final class ReceiptCheck {
 
     private void fetchBatch() {
         fetchBatchAt(
-                connections,
+                new BatchFetches(connections, offsets),
                 leader,
                 receipt.end().offset() - 1,
                 Answers.onOk(

@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.TopicId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -18,15 +17,15 @@ import org.apache.kafka.common.requests.FetchResponse;
 final class RepeatSearch {
     private static final int FETCH_BYTES = 4 << 20;
 
-    private final Connections connections;
+    private final BatchFetches fetches;
     private final Leader leader;
     private final TopicId topicId;
     private final LateCopy copy;
     private final Consumer<Result<List<LateCopy.Repeat>>> then;
     private final List<LateCopy.Repeat> found = new ArrayList<>();
 
-    RepeatSearch(Connections connections, Leader leader, LateCopy copy, Consumer<Result<List<LateCopy.Repeat>>> then) {
-        this.connections = connections;
+    RepeatSearch(BatchFetches fetches, Leader leader, LateCopy copy, Consumer<Result<List<LateCopy.Repeat>>> then) {
+        this.fetches = fetches;
         this.leader = leader;
         this.topicId = Leader.idOf(leader.topicId());
         this.copy = copy;
@@ -43,15 +42,7 @@ final class RepeatSearch {
             then.accept(Result.ok(List.copyOf(found)));
             return;
         }
-        Fetch fetch = new Fetch();
-        fetch.add(leader, offset, FETCH_BYTES);
-        fetch.send(
-                connections,
-                leader.broker(),
-                Lane.READ,
-                IsolationLevel.READ_UNCOMMITTED,
-                0,
-                Answers.onOk(then, response -> receive(Fetch.share(leader, response), offset, end)));
+        fetches.fetch(leader, offset, FETCH_BYTES, Answers.onOk(then, share -> receive(share, offset, end)));
     }
 
     private void receive(PartitionData share, long offset, long end) {

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
@@ -48,13 +47,13 @@ final class SharedScans {
         }
     }
 
-    private final Connections connections;
+    private final BatchFetches fetches;
 
     /** Each of these leaders has one fetch in flight. */
     private final Map<Leader, List<Search>> underWay = new HashMap<>();
 
-    SharedScans(Connections connections) {
-        this.connections = connections;
+    SharedScans(BatchFetches fetches) {
+        this.fetches = fetches;
     }
 
     /** Gives a scan the batches between two offsets, and answers with its trace. */
@@ -81,14 +80,11 @@ final class SharedScans {
         // One that is added later may end beyond what this answer covers.
         List<Search> served = List.copyOf(searches);
         long offset = served.stream().mapToLong(search -> search.offset).min().orElseThrow();
-        Fetch fetch = new Fetch();
-        fetch.add(leader, offset, FETCH_BYTES);
         // Somebody else's open transaction must not hide our batches behind it.
-        fetch.send(connections, leader.broker(), Lane.READ, IsolationLevel.READ_UNCOMMITTED, 0, result -> {
+        fetches.fetch(leader, offset, FETCH_BYTES, result -> {
             switch (result) {
-                case Result.Ok<FetchResponse>(FetchResponse response) ->
-                    receive(leader, served, offset, Fetch.share(leader, response));
-                case Result.Failed<FetchResponse>(Result.Fault fault, String detail) ->
+                case Result.Ok<PartitionData>(PartitionData share) -> receive(leader, served, offset, share);
+                case Result.Failed<PartitionData>(Result.Fault fault, String detail) ->
                     failUpTo(Long.MAX_VALUE, served, Result.failed(fault, detail));
             }
             List<Search> over = searches.stream().filter(Search::isOver).toList();

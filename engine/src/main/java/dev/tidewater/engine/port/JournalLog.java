@@ -51,7 +51,8 @@ public interface JournalLog {
      * Reads replicated records from an offset on, leaving out aborted transactions and stopping at open ones. The limit
      * is soft: one record always fits. At the end of the log it waits briefly, and may answer with no records. A read
      * that has records to return is not delayed by others that wait, even on the same partition. Finding no
-     * records does not prove that there are none: for a few seconds the answer may come from a deposed leader.
+     * records does not prove that there are none: for a few seconds the answer may come from a deposed leader. A read that a broker
+     * leaves empty for its own reasons, as with slow tiered storage, fails with {@link Result.Fault#UNAVAILABLE}.
      */
     void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then);
 

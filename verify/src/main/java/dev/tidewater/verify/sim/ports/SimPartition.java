@@ -73,6 +73,7 @@ public final class SimPartition {
     private long firstLostOffset = Long.MAX_VALUE;
     private int lastUncleanEpoch = -1;
     private int replica;
+    private long slowTierEnd;
 
     private OptionalLong ownClockLagMillis = OptionalLong.empty();
     private List<Waiter> writers = new ArrayList<>();
@@ -506,6 +507,9 @@ public final class SimPartition {
         if (offset < start) {
             return Result.failed(Result.Fault.TRIMMED, name + " starts at " + start + ", after " + offset);
         }
+        if (offset < slowTierEnd) {
+            return slowTier();
+        }
         if (namedEpoch > leaderEpoch()) {
             return Result.failed(Result.Fault.UNAVAILABLE, name + " has not heard of epoch " + namedEpoch);
         }
@@ -545,6 +549,16 @@ public final class SimPartition {
         return Result.ok(columns.finish(next, extent().end(), next > offset ? epoch : Records.NO_EPOCH));
     }
 
+    /** Puts what it holds now into tiered storage that is too slow to read, or ends that. Later records can be read. */
+    public void setTierSlow(boolean isSlow) {
+        slowTierEnd = isSlow ? extent().end() : 0;
+    }
+
+    /** Kafka's own answer is an empty fetch, of which the adapter makes this. */
+    private <T> Result<T> slowTier() {
+        return Result.failed(Result.Fault.UNAVAILABLE, name + " gave nothing from tiered storage");
+    }
+
     /** What it remembers may be unreplicated, so then the answer waits, and is lost with the tail. */
     void trace(long producerId, Position floor, TopicId topicId, Consumer<Result<ProducerTrace>> then) {
         Position end = end(topicId);
@@ -558,6 +572,10 @@ public final class SimPartition {
             return;
         }
         ProducerTrace.Scan scan = new ProducerTrace.Scan(floor, end, start, endOfEpoch(floor.leaderEpoch()));
+        if (Math.max(start, scan.nextOffset()) < slowTierEnd) {
+            then.accept(slowTier());
+            return;
+        }
         for (int i = firstEndingAfter(batches, Math.max(start, scan.nextOffset())); i < replicatedBatches; i++) {
             StoredBatch batch = batches.get(i);
             if (!cleaner.hasRemoved(batch)) {
