@@ -22,6 +22,7 @@ public record BroadcastTable<K, V>(String topic, Codec<K> keyCodec, Codec<V> val
     }
 
     public BroadcastTable {
-        keyCodec = keyCodec.forKeys();
+        keyCodec = keyCodec.forKeys().forInput(topic, true);
+        valueCodec = valueCodec.forInput(topic, false);
     }
 }

@@ -38,6 +38,14 @@ public interface Codec<T> {
     }
 
     /**
+     * The codec that reads the keys or the values of a topic that others write. A schema's id may mean one thing in this topic and
+     * another in the next. The result must equal this codec. A codec that wraps another should pass the call on.
+     */
+    default Codec<T> forInput(String topic, boolean isKey) {
+        return this;
+    }
+
+    /**
      * Whether an input's bytes name one of several schemas, so that one key comes in different bytes. A stage that reads such keys
      * keeps no state, and a pipeline passes them through an internal topic first.
      */

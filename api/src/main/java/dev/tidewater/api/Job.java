@@ -2,8 +2,10 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.spi.StoredExpiry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
  */
 public record Job(List<Stage<?, ?>> stages) {
     public Job {
-        stages = List.copyOf(stages);
+        stages = withAllowedLateness(stages);
         if (stages.isEmpty()) {
             throw new IllegalArgumentException("a job needs a stage");
         }
@@ -27,6 +29,22 @@ public record Job(List<Stage<?, ?>> stages) {
                         "two stages are called " + stage.name() + "; tell them apart with named(...)");
             }
         }
+    }
+
+    /** Tells each stage how late its events may be, which behind an internal topic is the most that any sender allows. */
+    private static List<Stage<?, ?>> withAllowedLateness(List<Stage<?, ?>> stages) {
+        Map<String, Long> byInternalTopic = new HashMap<>();
+        List<Stage<?, ?>> told = new ArrayList<>();
+        for (Stage<?, ?> stage : stages) {
+            EventTime<?> time = stage.eventTime();
+            long own = time == null ? 0 : time.allowedLateness().toMillis();
+            long millis = stage.isInternal() ? byInternalTopic.getOrDefault(stage.input(), 0L) : own;
+            stage.outputs().stream()
+                    .filter(Output::isInternal)
+                    .forEach(output -> byInternalTopic.merge(output.topic(), millis, Math::max));
+            told.add(stage.allowingLateness(millis));
+        }
+        return List.copyOf(told);
     }
 
     /** Begins a stage that reads a Kafka topic. */

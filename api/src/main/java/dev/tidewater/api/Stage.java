@@ -14,11 +14,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Stage<K, V> {
     private final StageParts<K, V> parts;
-    private final KeyedFunction<K, V> function;
+    private final KeyedFunction<K, V> ownFunction;
 
-    private Stage(StageParts<K, V> parts, KeyedFunction<K, V> function) {
+    // These three see the states that have a time to live.
+    private final KeyedFunction<K, V> function;
+    private final @Nullable TimerFunction<K> onTimer;
+    private final List<KeyedFunction<K, V>> onLate;
+
+    private Stage(StageParts<K, V> parts, KeyedFunction<K, V> ownFunction) {
         this.parts = parts;
-        this.function = function;
+        this.ownFunction = ownFunction;
+        this.function = parts.expiry.aroundEvents(ownFunction);
+        TimerFunction<K> withSweeps = parts.expiry.aroundTimers(parts.onTimer);
+        this.onTimer = withSweeps == null ? null : parts.aroundTimers.apply(withSweeps);
+        this.onLate = parts.onLate.stream().map(parts.expiry::aroundEvents).toList();
         if (parts.states.stream().map(StateSpec::name).distinct().count() < parts.states.size()) {
             throw new IllegalArgumentException("stage " + parts.name + " keeps two states of one name; rename one");
         }
@@ -30,11 +39,11 @@ public final class Stage<K, V> {
             throw new IllegalArgumentException("stage " + parts.name
                     + " reads an internal topic, so its event time and its partitioner are not for it to choose");
         }
-        if (parts.partitioner == Partitioner.NONE && (parts.onTimer != null || parts.view != null)) {
+        if (parts.partitioner == Partitioner.NONE && (onTimer != null || parts.view != null)) {
             throw new IllegalArgumentException("stage " + parts.name
                     + " reads a topic that is not partitioned by key, so it can have no timers and answer no reads");
         }
-        if (hasKeysWithSchemaIds() && (parts.onTimer != null || parts.view != null || !parts.states.isEmpty())) {
+        if (hasKeysWithSchemaIds() && (onTimer != null || parts.view != null || !parts.states.isEmpty())) {
             throw new IllegalArgumentException("the keys of stage " + parts.name
                     + " hold a schema's id, so one key may come in different bytes. Emit to an internal topic, and"
                     + " keep the state, the timers and the view in the next stage. If it has stored"
@@ -150,12 +159,12 @@ public final class Stage<K, V> {
     }
 
     public @Nullable TimerFunction<K> onTimer() {
-        return parts.onTimer;
+        return onTimer;
     }
 
     /** Each is given the events that go to the late topic. */
     public List<KeyedFunction<K, V>> onLate() {
-        return parts.onLate;
+        return onLate;
     }
 
     /** The stages that must have caught up before this one does anything in a new job. */
@@ -208,8 +217,15 @@ public final class Stage<K, V> {
 
     /** A copy whose timer function, if it has one, is wrapped. */
     public Stage<K, V> aroundTimers(UnaryOperator<TimerFunction<K>> wrapper) {
-        TimerFunction<K> onTimer = parts.onTimer;
-        return onTimer == null ? this : changed(copy -> copy.onTimer = wrapper.apply(onTimer));
+        return onTimer == null
+                ? this
+                : changed(copy -> copy.aroundTimers = inner -> wrapper.apply(parts.aroundTimers.apply(inner)));
+    }
+
+    /** A stage that keeps expired state for calls that are up to this far behind its watermark. */
+    Stage<K, V> allowingLateness(long millis) {
+        Expiry later = parts.expiry.allowingLateness(millis);
+        return later.equals(parts.expiry) ? this : changed(copy -> copy.expiry = later);
     }
 
     /**
@@ -231,7 +247,7 @@ public final class Stage<K, V> {
     private Stage<K, V> changed(Consumer<StageParts<K, V>> change) {
         StageParts<K, V> copy = parts.clone();
         change.accept(copy);
-        return new Stage<>(copy, function);
+        return new Stage<>(copy, ownFunction);
     }
 
     @Override
@@ -242,7 +258,6 @@ public final class Stage<K, V> {
     /** Collects the parts of a stage; {@link #process} finishes it. */
     public static final class Builder<K, V> {
         private final StageParts<K, V> parts;
-        private final Expiry expiry = new Expiry();
 
         Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
             parts = new StageParts<>(input, isInternal, keyCodec, valueCodec);
@@ -456,30 +471,28 @@ public final class Stage<K, V> {
          * or remove it: such a state is stored differently, under its name and {@code .ttl}.
          */
         public Builder<K, V> expiring(ValueSpec<?> state, Ttl ttl) {
-            expiry.add(state, ttl);
+            parts.expiry.add(state, ttl);
             return this;
         }
 
         /** Gives each entry of a map a time to live. A write then reads its entry first. */
         public Builder<K, V> expiring(MapSpec<?, ?> state, Ttl ttl) {
-            expiry.add(state, ttl);
+            parts.expiry.add(state, ttl);
             return this;
         }
 
         /** Gives each element of a list a time to live. Asking for the size then reads the list. */
         public Builder<K, V> expiring(ListSpec<?> state, Ttl ttl) {
-            expiry.add(state, ttl);
+            parts.expiry.add(state, ttl);
             return this;
         }
 
         /** Returns a job of this one stage. */
         public Job process(KeyedFunction<K, V> function) {
             StageParts<K, V> built = parts.clone();
-            built.states = List.copyOf(expiry.asStored(parts.states));
-            built.view = expiry.aroundReads(parts.view);
-            built.onTimer = expiry.aroundTimers(parts.onTimer);
-            built.onLate = parts.onLate.stream().map(expiry::aroundEvents).toList();
-            return new Job(List.of(new Stage<>(built, expiry.aroundEvents(function))));
+            built.states = List.copyOf(parts.expiry.asStored(parts.states));
+            built.view = parts.expiry.aroundReads(parts.view);
+            return new Job(List.of(new Stage<>(built, function)));
         }
     }
 }

@@ -1,8 +1,10 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.spi.Combiner;
+import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class StageParts<K, V> implements Cloneable {
     List<String> startsAfter = List.of();
     List<String> takesOnlyRowsFrom = List.of();
 
+    /** {@link Stage} wraps the functions in this. */
+    Expiry expiry = new Expiry();
+
     List<StateSpec> states = List.of();
     List<BroadcastTable<?, ?>> broadcastTables = List.of();
 
@@ -44,6 +49,9 @@ final class StageParts<K, V> implements Cloneable {
 
     @Nullable
     TimerFunction<K> onTimer;
+
+    /** Goes around the timer function and the clean-up of expired state. */
+    UnaryOperator<TimerFunction<K>> aroundTimers = UnaryOperator.identity();
 
     @Nullable
     View<K> view;
@@ -62,8 +70,8 @@ final class StageParts<K, V> implements Cloneable {
         this.name = input;
         this.input = input;
         this.isInternal = isInternal;
-        this.keyCodec = keyCodec.forKeys();
-        this.valueCodec = valueCodec;
+        this.keyCodec = isInternal ? keyCodec.forKeys() : keyCodec.forKeys().forInput(input, true);
+        this.valueCodec = isInternal ? valueCodec : valueCodec.forInput(input, false);
     }
 
     @Override

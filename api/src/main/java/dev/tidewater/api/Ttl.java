@@ -17,7 +17,11 @@ public record Ttl(Timer.Domain domain, Duration lifetime) {
         }
     }
 
-    /** By the {@linkplain Context#timestampMillis timestamps} of the calls that write and read, so that replays agree. */
+    /**
+     * By the {@linkplain Context#timestampMillis timestamps} of the calls that write and read, so that replays agree. The deletion
+     * waits for the {@linkplain EventTime#allowingLateness allowed lateness}, so a late event sees what was alive at its time. An
+     * event that is later than that reaches a function only if there is no late topic, and may find such state gone.
+     */
     public static Ttl inEventTime(Duration lifetime) {
         return new Ttl(Timer.Domain.EVENT_TIME, lifetime);
     }

@@ -18,6 +18,11 @@ record AvroInRegistry<T>(AvroCodec<T> bare, Schema own) implements RegistryForma
     }
 
     @Override
+    public Optional<String> recordName() {
+        return Optional.of(own.getFullName());
+    }
+
+    @Override
     public Reader<T> readerOf(SchemaText text) {
         return bare.readerOf(parse(text));
     }

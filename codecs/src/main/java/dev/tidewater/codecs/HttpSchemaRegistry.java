@@ -13,6 +13,7 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -25,7 +26,6 @@ import javax.net.ssl.SSLContext;
 public final class HttpSchemaRegistry extends SchemaRegistry {
     private static final int NO_SUCH_SUBJECT = 40401;
     private static final int NO_SUCH_VERSION = 40402;
-    private static final int NO_SUCH_SCHEMA = 40403;
     private static final int THREADS = 4;
     private static final int MAX_WAITING = 1024;
     private static final int DEEPEST_REFERENCE = 64;
@@ -70,9 +70,11 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     }
 
     @Override
-    Optional<SchemaText> schemaOf(int id) throws IOException {
-        Optional<JsonNode> found = requests.send("/schemas/ids/" + id, null, Set.of(NO_SUCH_SCHEMA));
-        return found.isEmpty() ? Optional.empty() : Optional.of(schemaIn(found.get(), "", new HashMap<>(), 0));
+    Optional<SchemaText> schemaOf(int id, List<String> subjects) throws IOException {
+        Optional<IdSearch.Found> found = new IdSearch(requests, id).under(subjects);
+        return found.isEmpty()
+                ? Optional.empty()
+                : Optional.of(schemaIn(found.get().answer(), found.get().subject(), "", new HashMap<>(), 0));
     }
 
     @Override
@@ -82,7 +84,7 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
 
     @Override
     boolean has(String subject, SchemaText schema) throws IOException {
-        return find(subject, bodyOf(schema, new HashMap<>())).isPresent();
+        return find(subject, schema, bodyOf(subject, schema, new HashMap<>())).isPresent();
     }
 
     @Override
@@ -120,7 +122,7 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     }
 
     /** @param fetched by their paths, since many schemas may refer to one */
-    private SchemaText schemaIn(JsonNode answer, String name, Map<String, SchemaText> fetched, int depth)
+    private SchemaText schemaIn(JsonNode answer, Subject owner, String name, Map<String, SchemaText> fetched, int depth)
             throws IOException {
         if (!answer.path("schema").isTextual()) {
             throw new IOException("the registry's answer has no schema");
@@ -132,18 +134,20 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
         // JSON names its own fields.
         if (!type.equals(Type.JSON.name())) {
             for (JsonNode reference : answer.path("references")) {
-                String subject = reference.path("subject").asText();
+                String named = reference.path("subject").asText();
+                Subject subject = Subject.of(named).within(owner);
                 // A topic's records outlast the versions that a sender has soft-deleted.
                 String version = numberIn(reference, "version") + "?deleted=true";
                 String path = subject + "/" + version;
                 SchemaText referred = fetched.get(path);
                 if (referred == null) {
-                    Optional<JsonNode> found = referenceOf(type, subject, version);
+                    Optional<JsonNode> found = referenceOf(type, subject.toString(), version);
                     if (found.isEmpty()) {
                         // It is gone for good. A format that cannot do without it names the type that it lacks.
                         continue;
                     }
-                    referred = schemaIn(found.get(), reference.path("name").asText(subject), fetched, depth + 1);
+                    referred = schemaIn(
+                            found.get(), subject, reference.path("name").asText(named), fetched, depth + 1);
                     fetched.put(path, referred);
                 }
                 references.add(referred);
@@ -155,21 +159,22 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
     /**
      * It looks first, so that a job whose schemas others register needs only the right to read.
      *
-     * @param versions of the references so far, each of which has its name for a subject
+     * @param versions what the registry has said of the references so far, each of which has its name for a subject
      */
-    private JsonNode register(String subject, SchemaText schema, Map<String, Integer> versions) throws IOException {
-        JsonNode body = bodyOf(schema, versions);
-        Optional<JsonNode> known = find(subject, body);
+    private JsonNode register(String subject, SchemaText schema, Map<String, JsonNode> versions) throws IOException {
+        JsonNode body = bodyOf(subject, schema, versions);
+        Optional<JsonNode> known = find(subject, schema, body);
         if (known.isPresent()) {
             return known.get();
         }
+        body = withContextsOfReferences(subject, body, versions);
         JsonNode added = requests.send(pathOf(subject) + "/versions", body);
         // That answer has the id alone, and a reference needs its version.
         return schema.name().isEmpty() ? added : requests.send(pathOf(subject), body);
     }
 
-    /** Registers its references. */
-    private JsonNode bodyOf(SchemaText schema, Map<String, Integer> versions) throws IOException {
+    /** Registers its references, in its own context. */
+    private JsonNode bodyOf(String subject, SchemaText schema, Map<String, JsonNode> versions) throws IOException {
         ObjectNode body = JsonNodeFactory.instance.objectNode().put("schema", schema.text());
         if (!schema.type().equals(Type.AVRO.name())) {
             body.put("schemaType", schema.type());
@@ -179,16 +184,46 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
             for (SchemaText reference : schema.references()) {
                 String name = reference.name();
                 if (!versions.containsKey(name)) {
-                    versions.put(name, numberIn(register(name, reference, versions), "version"));
+                    versions.put(name, register(Subject.of(subject).context() + name, reference, versions));
                 }
-                references.addObject().put("name", name).put("subject", name).put("version", versions.get(name));
+                int version = numberIn(Objects.requireNonNull(versions.get(name)), "version");
+                references.addObject().put("name", name).put("subject", name).put("version", version);
             }
         }
         return body;
     }
 
-    private Optional<JsonNode> find(String subject, JsonNode body) throws IOException {
-        return requests.send(pathOf(subject), body, Set.of(NO_SUCH_SUBJECT, NO_SUCH_SCHEMA));
+    /** The number of a version that was found in another context means nothing in this one. */
+    private JsonNode withContextsOfReferences(String subject, JsonNode body, Map<String, JsonNode> versions) {
+        JsonNode copy = body.deepCopy();
+        for (JsonNode reference : copy.path("references")) {
+            foreignOwnerOf(
+                            Objects.requireNonNull(
+                                    versions.get(reference.path("name").asText())),
+                            subject)
+                    .ifPresent(owner -> ((ObjectNode) reference).put("subject", owner.toString()));
+        }
+        return copy;
+    }
+
+    /** The registry also looks in other contexts. An id from there is of use only if the subject's readers would be led there too. */
+    private Optional<JsonNode> find(String subject, SchemaText schema, JsonNode body) throws IOException {
+        Optional<JsonNode> known =
+                requests.send(pathOf(subject), body, Set.of(NO_SUCH_SUBJECT, IdSearch.NO_SUCH_SCHEMA));
+        Optional<Subject> owner = known.flatMap(answer -> foreignOwnerOf(answer, subject));
+        if (owner.isEmpty() || !schema.name().isEmpty()) {
+            return known;
+        }
+        Optional<IdSearch.Found> asRead =
+                new IdSearch(requests, numberIn(known.orElseThrow(), "id")).under(Subject.of(subject));
+        return asRead.map(IdSearch.Found::subject).equals(owner) ? known : Optional.empty();
+    }
+
+    /** The subject in an answer, if that is of another context than the one that was asked for. */
+    private Optional<Subject> foreignOwnerOf(JsonNode answer, String asked) {
+        return Optional.of(Subject.of(answer.path("subject").asText(asked)))
+                .filter(owner -> !requests.namesContext()
+                        && !owner.context().equals(Subject.of(asked).context()));
     }
 
     /** A Protobuf record can be read without its imports, which only add to the checks of its types. */

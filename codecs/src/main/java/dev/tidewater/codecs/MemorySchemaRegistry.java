@@ -35,7 +35,7 @@ public final class MemorySchemaRegistry extends SchemaRegistry {
     }
 
     @Override
-    synchronized Optional<SchemaText> schemaOf(int id) throws IOException {
+    synchronized Optional<SchemaText> schemaOf(int id, List<String> likelySubjects) throws IOException {
         requireUp();
         return id <= schemas.size() ? Optional.of(schemas.get(id - 1)) : Optional.empty();
     }

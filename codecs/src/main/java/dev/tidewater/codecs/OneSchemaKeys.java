@@ -39,6 +39,11 @@ public final class OneSchemaKeys {
         }
 
         @Override
+        public Codec<T> forInput(String topic, boolean isKey) {
+            return new Pinned<>(keys.forInput(topic, isKey), headerInHex);
+        }
+
+        @Override
         public byte[] encode(T key) {
             return keys.encode(key);
         }

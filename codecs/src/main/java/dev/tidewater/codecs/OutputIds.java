@@ -51,16 +51,16 @@ enum OutputIds {
             return format.pathIn(essence);
         }
         try {
-            return pathUnder(id, format, registry);
+            return pathUnder(id, format, subject, registry);
         } catch (IllegalArgumentException unreadable) {
             return Optional.empty();
         }
     }
 
     /** Empty unless the registry has a schema of that id, with the same key. */
-    private static Optional<byte[]> pathUnder(int id, RegistryFormat<?> format, SchemaRegistry registry)
+    private static Optional<byte[]> pathUnder(int id, RegistryFormat<?> format, String subject, SchemaRegistry registry)
             throws IOException {
-        return registry.schemaOf(id)
+        return registry.schemaOf(id, List.of(subject))
                 .filter(earlier -> earlier.type().equals(format.type().name()))
                 .flatMap(format::pathIn);
     }
@@ -86,7 +86,7 @@ enum OutputIds {
     private byte[] after(List<Integer> earlierIds, RegistryFormat<?> format, String subject, SchemaRegistry registry)
             throws IOException {
         for (int id : earlierIds) {
-            Optional<byte[]> path = pathUnder(id, format, registry);
+            Optional<byte[]> path = pathUnder(id, format, subject, registry);
             if (path.isPresent()) {
                 return RegistryFraming.concat(RegistryFraming.headerOf(id), path.get());
             }

@@ -50,6 +50,11 @@ final class ProtobufInRegistry<T extends MessageLite> implements RegistryFormat<
     }
 
     @Override
+    public Optional<String> recordName() {
+        return Optional.of(message.getFullName());
+    }
+
+    @Override
     public Reader<T> readerOf(SchemaText written) {
         ProtoMessages sender = new ProtoMessages(written);
         // Confluent's Python client counts as a descriptor does. Its Java client may count as the text does.

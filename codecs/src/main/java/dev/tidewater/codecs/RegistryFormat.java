@@ -23,6 +23,11 @@ interface RegistryFormat<T> {
         return value;
     }
 
+    /** The full name of the job's type, where senders may name their subjects after it. JSON is read alike under any schema. */
+    default Optional<String> recordName() {
+        return Optional.empty();
+    }
+
     /** The schema to register. */
     SchemaText schema();
 

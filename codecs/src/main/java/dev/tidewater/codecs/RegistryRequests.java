@@ -83,6 +83,11 @@ final class RegistryRequests {
         return new RegistryRequests(urls, headers, sockets);
     }
 
+    /** Whether the URL puts every request into one context of the registry. */
+    boolean namesContext() {
+        return urls.get(0).contains("/contexts/");
+    }
+
     JsonNode send(String path, @Nullable JsonNode body) throws IOException {
         return send(path, body, Set.of()).orElseThrow();
     }
@@ -105,7 +110,7 @@ final class RegistryRequests {
                         && absences.contains(answer.body().path("error_code").asInt());
                 if (isAbsent
                         || (answer.status() == HttpURLConnection.HTTP_OK
-                                && answer.body().isObject())) {
+                                && answer.body().isContainerNode())) {
                     preferred = server;
                     return isAbsent ? Optional.empty() : Optional.of(answer.body());
                 }

@@ -31,8 +31,12 @@ public abstract sealed class SchemaRegistry permits HttpSchemaRegistry, MemorySc
         return new MemorySchemaRegistry();
     }
 
-    /** Blocks. Empty only if the registry itself says that it has no such id. */
-    abstract Optional<SchemaText> schemaOf(int id) throws IOException;
+    /**
+     * Blocks. Empty only if the registry itself says that it has no such id.
+     *
+     * @param subjects that may have the schema, the likeliest first. They decide between contexts that have the same id
+     */
+    abstract Optional<SchemaText> schemaOf(int id, List<String> subjects) throws IOException;
 
     /** Blocks, and registers the schema if the subject lacks it. */
     abstract int idOf(String subject, SchemaText schema) throws IOException;

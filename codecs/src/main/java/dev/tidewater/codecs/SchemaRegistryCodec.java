@@ -3,12 +3,13 @@ package dev.tidewater.codecs;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.UnknownSchemaException;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,16 +17,16 @@ import org.jspecify.annotations.Nullable;
  * {@link JsonCodec#in}. To state, internal topics and upgrades it is that codec, and asks no registry.
  */
 public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
-    /** Garbage may show a new id in every record. */
-    private static final int MAX_UNANSWERED = 1024;
-
-    /** Declarations are compared by their codecs, so each is made once. Topics that share a subject may each have another id. */
-    private record Variant(
+    /** Declarations are compared by their codecs, which are equal if this is. Topics that share a subject may each have another id. */
+    private record Declaration(
             Codec<?> stored,
             @Nullable String topic,
             @Nullable String subject,
             boolean isChosen,
             OutputIds ids) {}
+
+    /** Each is made once. */
+    private record Variant(Declaration declaration, List<String> readSubjects) {}
 
     private final Codec<T> stored;
     private final RegistryFormat<T> format;
@@ -34,6 +35,8 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     private final @Nullable String subject;
     private final boolean isSubjectChosen;
     private final OutputIds ids;
+    private final Declaration declaration;
+    private final WriterSchemas<T> writers;
 
     /** The header of what it writes. Null unless it has a subject. */
     private volatile @Nullable RegistryLookup<byte[]> header;
@@ -43,7 +46,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     private boolean isHeaderInUse;
 
     // A codec shares these with those that are made from it.
-    private final Map<Integer, RegistryLookup<RegistryFormat.Reader<T>>> readers;
+    private final Map<List<String>, WriterSchemas<T>> writersBySubjects;
     private final Map<Variant, SchemaRegistryCodec<T>> variants;
 
     SchemaRegistryCodec(Codec<T> stored, RegistryFormat<T> format, SchemaRegistry registry) {
@@ -55,31 +58,32 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.isSubjectChosen = false;
         this.ids = OutputIds.OF_THE_SCHEMA;
         this.header = null;
-        this.readers = new ConcurrentHashMap<>();
+        this.declaration = new Declaration(stored, null, null, false, ids);
+        this.writersBySubjects = new ConcurrentHashMap<>();
+        this.writers = writersUnder(List.of());
         this.variants = new ConcurrentHashMap<>();
-        variants.put(new Variant(stored, null, null, false, ids), this);
+        variants.put(new Variant(declaration, List.of()), this);
     }
 
-    private SchemaRegistryCodec(
-            SchemaRegistryCodec<T> origin,
-            Codec<T> stored,
-            @Nullable String topic,
-            @Nullable String subject,
-            boolean isSubjectChosen,
-            OutputIds ids) {
+    private SchemaRegistryCodec(SchemaRegistryCodec<T> origin, Codec<T> stored, Variant variant) {
+        this.declaration = variant.declaration();
         this.stored = stored;
         this.format = origin.format;
         this.registry = origin.registry;
-        this.topic = topic;
-        this.subject = subject;
-        this.isSubjectChosen = isSubjectChosen;
-        this.ids = ids;
+        this.topic = declaration.topic();
+        this.subject = declaration.subject();
+        this.isSubjectChosen = declaration.isChosen();
+        this.ids = declaration.ids();
         this.header = lookUpHeader(List.of());
-        this.readers = origin.readers;
+        this.writersBySubjects = origin.writersBySubjects;
+        this.writers = writersUnder(variant.readSubjects());
         this.variants = origin.variants;
     }
 
-    /** Registers its schema under this subject, and not under {@code TOPIC-value} or {@code TOPIC-key}. */
+    /**
+     * Registers its schema under this subject, and not under {@code TOPIC-value} or {@code TOPIC-key}. An input's ids are looked up under
+     * it first. It may begin with a context, as {@code :.linked:orders} does, and for an input {@code :.linked:} alone will do.
+     */
     public SchemaRegistryCodec<T> withSubject(String name) {
         if (name.isBlank()) {
             throw new IllegalArgumentException("a subject needs a name");
@@ -87,9 +91,21 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         return variant(stored, topic, name, true, ids);
     }
 
+    /** It tries the subjects that Confluent's three naming strategies would give. */
+    @Override
+    public Codec<T> forInput(String topic, boolean isKey) {
+        Stream<String> named = Stream.of(isSubjectChosen ? subject : null, subjectOf(topic, isKey))
+                .filter(Objects::nonNull);
+        Stream<String> byRecord = format.recordName().stream().flatMap(name -> Stream.of(topic + "-" + name, name));
+        return variant(
+                stored,
+                new Variant(
+                        declaration, Stream.concat(named, byRecord).distinct().toList()));
+    }
+
     @Override
     public SchemaRegistryCodec<T> forOutput(String topic, boolean isKey) {
-        String itsSubject = isSubjectChosen ? subject : topic + (isKey ? "-key" : "-value");
+        String itsSubject = isSubjectChosen ? subject : subjectOf(topic, isKey);
         return variant(stored, topic, itsSubject, isSubjectChosen, OutputIds.OF_THE_SCHEMA);
     }
 
@@ -148,7 +164,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
 
     @Override
     public T decodeInput(byte[] bytes, int offset, int length) {
-        RegistryFormat.Reader<T> reader = readerOf(RegistryFraming.idOf(bytes, offset, length));
+        RegistryFormat.Reader<T> reader = writers.readerOf(RegistryFraming.idOf(bytes, offset, length));
         try {
             T value = reader.read(bytes, offset + RegistryFraming.HEADER_BYTES, length - RegistryFraming.HEADER_BYTES);
             return format.canonical(value, stored);
@@ -195,15 +211,40 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         return stored.describeValues();
     }
 
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof SchemaRegistryCodec<?> that
+                && format.equals(that.format)
+                && registry.equals(that.registry)
+                && declaration.equals(that.declaration);
+    }
+
+    @Override
+    public int hashCode() {
+        return declaration.hashCode();
+    }
+
+    private static String subjectOf(String topic, boolean isKey) {
+        return topic + (isKey ? "-key" : "-value");
+    }
+
+    private WriterSchemas<T> writersUnder(List<String> subjects) {
+        return writersBySubjects.computeIfAbsent(subjects, any -> new WriterSchemas<>(format, registry, subjects));
+    }
+
     private SchemaRegistryCodec<T> variant(
             Codec<T> itsStored,
             @Nullable String itsTopic,
             @Nullable String itsSubject,
             boolean isChosen,
             OutputIds itsIds) {
-        return variants.computeIfAbsent(
-                new Variant(itsStored, itsTopic, itsSubject, isChosen, itsIds),
-                any -> new SchemaRegistryCodec<>(this, itsStored, itsTopic, itsSubject, isChosen, itsIds));
+        Declaration declared = new Declaration(itsStored, itsTopic, itsSubject, isChosen, itsIds);
+        return variant(
+                itsStored, new Variant(declared, Stream.ofNullable(itsSubject).toList()));
+    }
+
+    private SchemaRegistryCodec<T> variant(Codec<T> itsStored, Variant variant) {
+        return variants.computeIfAbsent(variant, any -> new SchemaRegistryCodec<>(this, itsStored, variant));
     }
 
     private @Nullable RegistryLookup<byte[]> lookUpHeader(List<Integer> recorded) {
@@ -220,31 +261,5 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
                     "a codec that is in(registry) needs a subject to write; give it to an Output as it is, or call withSubject(...)");
         }
         return lookup.get();
-    }
-
-    private RegistryFormat.Reader<T> readerOf(int id) {
-        RegistryLookup<RegistryFormat.Reader<T>> lookup = readers.get(id);
-        if (lookup == null) {
-            if (readers.values().stream().filter(other -> !other.isAnswered()).count() >= MAX_UNANSWERED) {
-                readers.values().removeIf(other -> !other.isAnswered());
-            }
-            lookup = readers.computeIfAbsent(id, any -> new RegistryLookup<>(registry, () -> fetchReader(id)));
-        }
-        return lookup.get();
-    }
-
-    private RegistryFormat.Reader<T> fetchReader(int id) throws IOException {
-        byte[] named = RegistryFraming.headerOf(id);
-        SchemaText written = registry.schemaOf(id)
-                .orElseThrow(() -> new UnknownSchemaException(
-                        named, "The registry has no such id. Check that the sender uses the same registry"));
-        try {
-            if (!written.type().equals(format.type().name())) {
-                throw new IllegalArgumentException("it is " + written.type() + ", and not " + format.type());
-            }
-            return format.readerOf(written);
-        } catch (IllegalArgumentException e) {
-            throw RegistryFraming.unreadable(named, String.valueOf(e.getMessage()));
-        }
     }
 }

@@ -72,6 +72,7 @@ class HttpSchemaRegistryTest {
         answers.put("/subjects/k/versions/latest", "403 {}");
         answers.put("/subjects/k/versions", "200 {'id':9}");
         answers.put("/schemas/ids/7", JSON_SCHEMA);
+        answers.put("/schemas/ids/7/subjects", "403 {}");
         RegistryFormat<Long> format = new JsonInRegistry<>(JsonCodec.of(Long.class), () -> "{\"title\":\"New\"}");
 
         assertThat(OutputIds.KEPT.prefixOf(List.of(7), format, "k", SchemaRegistry.at(url)))
@@ -86,7 +87,7 @@ class HttpSchemaRegistryTest {
                 "200 {'schemaType':'PROTOBUF','schema':'','references':[{'subject':'m','version':1}]}");
         answers.put("/subjects/m/versions/1", status + " <html>");
 
-        assertThat(SchemaRegistry.at(url).schemaOf(7)).isPresent();
+        assertThat(SchemaRegistry.at(url).schemaOf(7, List.of())).isPresent();
     }
 
     @Test
@@ -142,7 +143,7 @@ class HttpSchemaRegistryTest {
 
         assertThat(SchemaRegistry.at(url + "/first, " + url + "/second/\r\n")
                         .withBasicAuth("me", "secret\n")
-                        .schemaOf(7))
+                        .schemaOf(7, List.of()))
                 .isPresent();
         assertThat(authorization).isEqualTo("Basic bWU6c2VjcmV0");
     }

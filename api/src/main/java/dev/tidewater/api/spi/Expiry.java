@@ -47,13 +47,15 @@ public final class Expiry {
             return declared.getClass();
         }
 
-        Lease leaseOf(KeyState stored, @Nullable Context context, boolean byTimeOfDay) {
+        Lease leaseOf(KeyState stored, @Nullable Context context, boolean byTimeOfDay, long latenessMillis) {
             return new Lease(
                     ttl,
                     tag,
                     context,
                     stored instanceof StateAt at ? at.millisIn(ttl.domain()) : Long.MIN_VALUE,
-                    byTimeOfDay);
+                    byTimeOfDay,
+                    ttl.domain() == Timer.Domain.EVENT_TIME ? latenessMillis : 0,
+                    false);
         }
     }
 
@@ -65,8 +67,24 @@ public final class Expiry {
         }
     }
 
-    private final Map<String, Rule> rules = new HashMap<>();
-    private final List<StateSpec> storage = new ArrayList<>();
+    private final Map<String, Rule> rules;
+    private final List<StateSpec> storage;
+    private final long latenessMillis;
+
+    public Expiry() {
+        this(new HashMap<>(), new ArrayList<>(), 0);
+    }
+
+    private Expiry(Map<String, Rule> rules, List<StateSpec> storage, long latenessMillis) {
+        this.rules = rules;
+        this.storage = storage;
+        this.latenessMillis = latenessMillis;
+    }
+
+    /** The same states, for a stage whose calls may be this far behind its watermark. It is this very one if that changes nothing. */
+    public Expiry allowingLateness(long millis) {
+        return millis == latenessMillis || rules.isEmpty() ? this : new Expiry(rules, storage, millis);
+    }
 
     public <T> void add(ValueSpec<T> spec, Ttl ttl) {
         ValueSpec<Stamped<T>> cell = new ValueSpec<>(spec.name() + STAMPED, Stamped.codec(spec.codec()));
@@ -155,7 +173,12 @@ public final class Expiry {
     private void sweep(String name, Context context) {
         Rule rule = rules.get(name);
         if (rule != null) {
-            rule.open().apply(context, rule.leaseOf(context, context, false)).sweep();
+            rule.open()
+                    .apply(
+                            context,
+                            rule.leaseOf(context, context, false, latenessMillis)
+                                    .forSweep())
+                    .sweep();
         }
     }
 
@@ -201,7 +224,9 @@ public final class Expiry {
                         + " and a " + rule.kind().getSimpleName() + "; rename one");
             }
             return (S) opened.computeIfAbsent(
-                    name, unused -> rule.open().apply(stored, rule.leaseOf(stored, context, byTimeOfDay)));
+                    name,
+                    unused -> rule.open()
+                            .apply(stored, rule.leaseOf(stored, context, byTimeOfDay, expiry.latenessMillis)));
         }
     }
 

@@ -13,9 +13,30 @@ import org.jspecify.annotations.Nullable;
  * @param context null in a {@link View}, which changes nothing
  * @param readMillis the time if there is no context
  * @param byTimeOfDay whether the call's timestamp is only the time of day, which must not expire what a backfill has written
+ * @param latenessMillis how far behind the watermark a call may be, and so how long expired state is kept; 0 in processing time
+ * @param isSweep whether it judges for the earliest call that can still come, and not for this one
  */
-record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, boolean byTimeOfDay) {
+record Lease(
+        Ttl ttl,
+        String tag,
+        @Nullable Context context,
+        long readMillis,
+        boolean byTimeOfDay,
+        long latenessMillis,
+        boolean isSweep) {
+    Lease forSweep() {
+        return new Lease(ttl, tag, context, readMillis, byTimeOfDay, latenessMillis, true);
+    }
+
     long nowMillis() {
+        long millis = callMillis();
+        // No call comes after the end of time.
+        return isSweep && millis != Long.MAX_VALUE
+                ? Math.max(millis, Long.MIN_VALUE + latenessMillis) - latenessMillis
+                : millis;
+    }
+
+    private long callMillis() {
         if (context == null) {
             return readMillis;
         }
@@ -54,12 +75,11 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, bo
     }
 
     private long endAfter(long startMillis) {
-        long lifetime = ttl.lifetime().toMillis();
-        return Math.min(startMillis, Long.MAX_VALUE - lifetime) + lifetime;
+        return plus(startMillis, ttl.lifetime().toMillis());
     }
 
     long after(long millis) {
-        return Math.min(nowMillis(), Long.MAX_VALUE - millis) + millis;
+        return plus(nowMillis(), millis);
     }
 
     boolean isOver(Stamped<?> stamped) {
@@ -70,13 +90,18 @@ record Lease(Ttl ttl, String tag, @Nullable Context context, long readMillis, bo
     boolean mayLiveForOthers(Stamped<?> stamped) {
         return context != null
                 && ttl.domain() == Timer.Domain.EVENT_TIME
-                && !context.timers().isLate(stamped.endMillis());
+                && !context.timers().isLate(plus(stamped.endMillis(), latenessMillis));
     }
 
+    /** Has a sweep come once no call can have a time before this one. */
     void sweepAt(long millis) {
         if (context == null) {
             throw new UnsupportedOperationException("a view may not change state");
         }
-        context.timers().set(new Timer(ttl.domain(), millis, tag));
+        context.timers().set(new Timer(ttl.domain(), plus(millis, latenessMillis), tag));
+    }
+
+    private static long plus(long millis, long moreMillis) {
+        return Math.min(millis, Long.MAX_VALUE - moreMillis) + moreMillis;
     }
 }

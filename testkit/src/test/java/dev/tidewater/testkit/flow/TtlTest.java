@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.EventTime;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
@@ -17,6 +18,8 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.testkit.Disruption;
 import java.util.ArrayList;
@@ -33,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TtlTest {
     private static final long LIFETIME = 40;
+    private static final long ALLOWED = 1000;
     private static final ValueSpec<String> VALUE = new ValueSpec<>("value", Codecs.STRING);
     private static final MapSpec<String, String> MAP = new MapSpec<>("map", Codecs.STRING, Codecs.STRING);
     private static final ListSpec<String> LIST = new ListSpec<>("list", Codecs.STRING);
@@ -65,6 +69,87 @@ class TtlTest {
             rig.harness.advanceTo(now + lifetimes * LIFETIME);
         }
         assertThat(stored(rig)).containsOnly(0);
+    }
+
+    /** The watermark is past the end of each late write's life before it is made. */
+    @ParameterizedTest
+    @CsvSource({"NONE, 0", "NONE, 1", "NONE, 2", "MOVE, 1", "CRASH, 0", "CRASH, 2"})
+    void aLateEventSeesWhatWasAliveAtItsTimeInAnyStage(Disruption disruption, int internalTopics) {
+        Ttl ttl = Ttl.inEventTime(ofMillis(LIFETIME));
+        Rig rig = new Rig(disruption, pipeline -> {
+            Flow<String, String> flow = pipeline.from(topic("left", ALLOWED));
+            for (int i = 0; i < internalTopics; i++) {
+                flow = flow.keyBy(command -> command.equals("~") ? "~" : "k", Codecs.STRING, Codecs.STRING)
+                        .process("hop" + i, (_, command, _, out) -> out.accept(command));
+            }
+            run(flow.byKey(Codecs.STRING))
+                    .inStage(stage ->
+                            stage.expiring(VALUE, ttl).expiring(MAP, ttl).expiring(LIST, ttl));
+        });
+
+        rig.watermark(500).send("left", "k", "p1", 100).watermark(100 + LIFETIME + ALLOWED - 2);
+        rig.send("left", "k", "l", 100 + LIFETIME - 1).send("left", "k", "l", 100 + LIFETIME);
+
+        assertThat(rig.results()).containsExactly("k 1 [1=1] [1] 1", "k 1 [1=1] [1] 1", "k null [] [] null");
+    }
+
+    @Test
+    void expiredStateIsHiddenFromReadsAtOnceAndDeletedAfterTheAllowedLateness() {
+        Ttl ttl = Ttl.inEventTime(ofMillis(LIFETIME));
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> run(pipeline.from(topic("left", ALLOWED)
+                                .expiring(VALUE, ttl)
+                                .expiring(MAP, ttl)
+                                .expiring(LIST, ttl)
+                                .answering((_, state) -> Codecs.STRING.encode(
+                                        "" + state.state(VALUE).get())))
+                        .byKey()));
+        rig.send("left", "k", "p1", 100);
+
+        assertThat(rig.watermark(100 + LIFETIME).harness.view("left", "k")).contains("null");
+        assertThat(stored(rig.watermark(100 + LIFETIME + ALLOWED - 1))).doesNotContain(0);
+        assertThat(stored(rig.watermark(100 + LIFETIME + ALLOWED))).containsOnly(0);
+    }
+
+    @Test
+    void aRemovalFromAListSparesWhatOnlyLateEventsSee() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> pipeline.from(topic("left", ALLOWED).expiring(LIST, Ttl.inEventTime(ofMillis(LIFETIME))))
+                        .byKey()
+                        .process("run", (String _, String command, Context context, Consumer<String> out) -> {
+                            context.state(LIST).add(command);
+                            context.state(LIST).removeFirst(command.equals("remove") ? 1 : 0);
+                            out.accept("" + context.state(LIST).get());
+                        })
+                        .to(OUT));
+
+        rig.send("left", "k", "old", 100)
+                .watermark(400)
+                .send("left", "k", "remove", 410)
+                .send("left", "k", "late", 101);
+
+        assertThat(rig.results()).containsExactly("k [old]", "k []", "k [old, late]");
+    }
+
+    /** With no late topic, a function gets events however late they are. State cannot be kept for all of those. */
+    @Test
+    void anEventBeyondTheAllowedLatenessFindsNothingThatHasBeenDeleted() {
+        Ttl ttl = Ttl.inEventTime(ofMillis(LIFETIME));
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> run(pipeline.from(topic("left")
+                                .eventTime(EventTime.<String>ofRecords(ofMillis(Rig.LATENESS))
+                                        .allowingLateness(ofMillis(ALLOWED)))
+                                .expiring(VALUE, ttl)
+                                .expiring(MAP, ttl)
+                                .expiring(LIST, ttl))
+                        .byKey()));
+
+        rig.watermark(100 + LIFETIME + ALLOWED).send("left", "k", "p1", 100).send("left", "k", "l", 100);
+
+        assertThat(rig.results()).containsExactly("k 1 [1=1] [1] 1", "k null [] [] null");
     }
 
     @Test
@@ -166,9 +251,13 @@ class TtlTest {
 
     /** A command puts, removes, clears or only looks; the result is all that can be seen afterwards. */
     private static void describe(Pipeline pipeline, Ttl ttl) {
-        pipeline.from(topic("left").expiring(VALUE, ttl).expiring(MAP, ttl).expiring(LIST, ttl))
-                .byKey()
-                .process("run", (String _, String command, Context context, Consumer<String> out) -> {
+        run(pipeline.from(topic("left").expiring(VALUE, ttl).expiring(MAP, ttl).expiring(LIST, ttl))
+                .byKey());
+    }
+
+    private static Flow<String, String> run(KeyedFlow<String, String> commands) {
+        Flow<String, String> results =
+                commands.process("run", (String _, String command, Context context, Consumer<String> out) -> {
                     ValueState<String> value = context.state(VALUE);
                     MapState<String, String> map = context.state(MAP);
                     ListState<String> list = context.state(LIST);
@@ -185,8 +274,9 @@ class TtlTest {
                         list.clear();
                     }
                     out.accept(value.get() + " " + map.entries() + " " + list.get() + " " + map.get("1"));
-                })
-                .to(OUT);
+                });
+        results.to(OUT);
+        return results;
     }
 
     private static List<Integer> stored(Rig rig) {
