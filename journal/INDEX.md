@@ -569,6 +569,8 @@
 - [RC1. A slow follower and a small limit on batches together make a job fall behind](bugs/bug-RC1-checks-that-ask-too-much.md)
 - [RC2. A comma in a broker's path scattered its data](bugs/bug-RC2-comma-in-a-brokers-path.md)
 - [RC3. A backlog of large records in one partition took over three minutes](bugs/bug-RC3-slow-backlog-of-large-records.md)
+- [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
+- [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
 - [S1. Restarts while the store took no uploads left a range that no worker could load](bugs/bug-S1-unsaved-spans.md)
 - [S10. Values of a little over 1 MiB ran a worker out of memory after a failover](bugs/bug-S10-values-over-a-mebibyte.md)
 - [S2. An `Error` from a job's code killed every worker in turn](bugs/bug-S2-errors-kill-workers.md)
@@ -698,6 +700,8 @@
 - [UP2. Protobuf in a registry gave wrong values in three more ways](bugs/bug-UP2-protobuf-gaps.md)
 - [UP3. `skip-record --dead-letter` for a stage with no dead letters ended the leader](bugs/bug-UP3-mistaken-skip-ends-the-leader.md)
 - [UP5. After a rejected login, the consumer group stood still for five minutes](bugs/bug-UP5-group-stands-still-after-a-rejected-login.md)
+- [US1. With a time to live in event time, a late event's repeat was charged twice](bugs/bug-US1-late-repeat-charged-twice.md)
+- [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)
 - [V3. After a move or a pause, a key's old request can end after its later ones](bugs/bug-V3-old-request-after-a-move.md)

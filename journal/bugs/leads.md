@@ -19,7 +19,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After a restart of 330 workers, the first leading controller lost its place within 15 s.
 
 ## Since d85756c7
-- A dry call takes a pending schema for acceptance.
+- A dry call takes a pending schema for acceptance if the function itself calls `decodeInput` on a registry's codec, which no page suggests. Only another range of a split partition could see that.
 - If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
 - [KN5's question](../../docs/time.md#one-wrong-time) may be asked of a sound, sparse backlog that has one straggler.

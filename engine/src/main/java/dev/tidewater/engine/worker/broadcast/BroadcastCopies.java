@@ -19,7 +19,12 @@ public final class BroadcastCopies {
 
     /** @param wake is run when a range that waits may go on */
     public BroadcastCopies(Job job, Ports ports, JobClock clock, Runnable wake) {
-        job.broadcastTables().forEach(table -> copies.put(table, new TableCopy<>(table, ports, clock, wake)));
+        for (BroadcastTable<?, ?> table : job.broadcastTables()) {
+            boolean isShownToDryCalls = job.stages().stream()
+                    .anyMatch(stage ->
+                            showsDryCalls(stage) && stage.broadcastTables().contains(table));
+            copies.put(table, new TableCopy<>(table, isShownToDryCalls, ports, clock, wake));
+        }
     }
 
     public void start() {

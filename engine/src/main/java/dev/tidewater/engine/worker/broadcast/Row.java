@@ -166,6 +166,18 @@ final class Row<K, V> {
         return keyFailure instanceof UnknownSchemaException unknown ? Optional.of(unknown) : Optional.empty();
     }
 
+    /** It keeps no decoded value, and leaves any other failure to the calls that look the row up. */
+    Optional<UnknownSchemaException> unknownValueSchema() {
+        try {
+            if (valueBytes != null && !isOversized) {
+                var _ = table.valueCodec().decodeInput(valueBytes, 0, valueBytes.length);
+            }
+            return Optional.empty();
+        } catch (Throwable e) {
+            return JobFailure.of(e) instanceof UnknownSchemaException unknown ? Optional.of(unknown) : Optional.empty();
+        }
+    }
+
     /** For a key that could not be decoded: whether the codec has learnt to since. */
     boolean hasBecomeReadable() {
         try {

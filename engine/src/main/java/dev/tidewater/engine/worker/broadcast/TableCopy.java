@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
@@ -42,6 +43,7 @@ final class TableCopy<K, V> {
     private static final Duration RELOAD_PAUSE = Duration.ofSeconds(5);
 
     private final BroadcastTable<K, V> table;
+    private final boolean isShownToDryCalls;
     private final Ports ports;
     private final JobClock clock;
     private final Runnable wake;
@@ -63,7 +65,8 @@ final class TableCopy<K, V> {
 
     private long mendedMillis = Long.MIN_VALUE;
 
-    TableCopy(BroadcastTable<K, V> table, Ports ports, JobClock clock, Runnable wake) {
+    TableCopy(BroadcastTable<K, V> table, boolean isShownToDryCalls, Ports ports, JobClock clock, Runnable wake) {
+        this.isShownToDryCalls = isShownToDryCalls;
         this.clock = clock;
         this.table = table;
         this.ports = ports;
@@ -224,6 +227,14 @@ final class TableCopy<K, V> {
         @Override
         public boolean isCurrent() {
             return equals(load);
+        }
+
+        @Override
+        public Optional<UnknownSchemaException> pendingSchemaOf(Row<K, V> row) {
+            // A real call can wait for a value's schema. A dry call must give its verdict at once.
+            return row.unknownKeySchema()
+                    .or(() -> isShownToDryCalls ? row.unknownValueSchema() : Optional.empty())
+                    .filter(UnknownSchemaException::isPending);
         }
 
         Optional<String> failure() {

@@ -30,6 +30,9 @@ final class TableReader<K, V> {
         /** Once it is not, the reader stops. */
         boolean isCurrent();
 
+        /** The reader waits before a row for as long as there is one. */
+        Optional<UnknownSchemaException> pendingSchemaOf(Row<K, V> row);
+
         void onRow(Row<K, V> row);
 
         /** Compaction has removed records just before an offset. It is said before the rows of the same read. */
@@ -132,7 +135,7 @@ final class TableReader<K, V> {
 
     private boolean passOnOrWait(Records records, int index) {
         Row<K, V> row = new Row<>(table, partition.index(), records, index);
-        Optional<UnknownSchemaException> pending = row.unknownKeySchema().filter(UnknownSchemaException::isPending);
+        Optional<UnknownSchemaException> pending = owner.pendingSchemaOf(row);
         if (pending.isEmpty()) {
             owner.onRow(row);
             return true;
