@@ -137,6 +137,7 @@
 - [Watermarks, and stages](decisions/watermarks.md)
 - [A weak old owner](decisions/weak-old-owners.md)
 - [What a plan may move](decisions/what-a-plan-may-move.md)
+- [Stating a rule where no answer can be known](decisions/what-the-job-cannot-know.md)
 - [Reading a whole history](decisions/whole-histories.md)
 - [Headers, offsets and tombstones](decisions/whole-records.md)
 - [Windows, joins and time to live](decisions/windows-and-joins.md)
@@ -682,7 +683,7 @@
 - [TW3. Events from before a job's first worker see later broadcast rows](bugs/bug-TW3-lookups-before-the-first-worker.md)
 - [TW5. A deposed leader crashed on its successor's checkpoints](bugs/bug-TW5-deposed-leader-takes-another-range.md)
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
-- [TW7. A lookup behind a `join` sees later rows for events from before the first worker](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
+- [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)

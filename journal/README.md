@@ -21,6 +21,7 @@ The sections below are a guide by topic. [The index](INDEX.md) is complete, and 
 - [Inputs that are created again, trimmed or grown](decisions/changing-inputs.md)
 - [Placement](decisions/placement.md)
 - [Binding a batch to its connection and its leader](decisions/bound-batches.md)
+- [Stating a rule where no answer can be known](decisions/what-the-job-cannot-know.md)
 - [Feature levels](decisions/feature-levels.md)
 - [Going on past a stalled output partition](decisions/stalled-outputs.md)
 - [What a failover asks of the outputs](decisions/failover-cost.md)

@@ -1,6 +1,6 @@
 # E6. A lost commit's results that arrive after the check are doubled
 
-**Open.** Rank 3, wrong answer. It needs Kafka to lose a commit that it had acknowledged, and is stated in [the guarantees](../../docs/guarantees.md#what-the-job-cannot-know).
+**Stated.** What is left needs Kafka to lose a commit that it had acknowledged. To close it would cost every restart of a whole cluster five minutes, so [the guarantees](../../docs/guarantees.md#two-limits-that-we-chose) state it as a choice. [The argument was checked](../decisions/what-the-job-cannot-know.md) by a reader who had not written it.
 
 ## How it showed
 It was noted by a reviewer, in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.
@@ -37,7 +37,7 @@ Two other ways to fence were rejected. A batch with a higher producer epoch must
 `LostTailsTest.aPausedWorkersLostResultIsWaitedForAndNotDoubled` and `aLostCommitThatItsWorkerHadReportedIsALossWhateverTheOutputsSay` had the count 3 twice without the fix. `aLostCommitsResultThatArrivesAfterTheCheckIsNotDoubledInSilence`, which first showed the bug, now finds the report.
 Their neighbours show that sound jobs do not wait.
 `aKilledWorkersLostResultThatIsHeldUpOutsideItsProcessIsNotDoubled`, the two `aPausedWorkersLostResultIsRefused` cases and two more fail without the fence. `ProducerFencesIT` shows on real brokers of Kafka 3.9 and 4.4 that the fence holds and writes nothing, with and without a transaction coordinator.
-`aLostResultThatIsHeldUpUntilItsOutputHasAnotherLeaderIsNotDoubled` is expected to fail, and checks that the repeat is reported.
+`aLostResultThatIsHeldUpUntilItsOutputHasAnotherLeaderIsDoubledAndReported` asserts the stated rule.
 
 On real processes, a lone Kafka 4.4 broker that was killed and started again took the journal from leader epoch 0 to 2. The failover of a frozen worker then waited, and `status` said so. Five seconds after that worker was killed the job was healthy, with 3,000 of 3,000 results.
 
@@ -62,7 +62,7 @@ On 4.4 every restart of a lone broker took two leader epochs, and a power cut of
 A paused worker on a broker before 4.1, and a worker that only seems gone because a firewall resets connections to it, are not waited for. Their batches meet the fence like a killed worker's.
 
 The waits of 304 and 316 s end with no operator, as PR41 promises, but they are longer than the three minutes that the promise check allows. They need a worker that never comes back, under its id or at its address, and whose address stays silent. A lower
-`message.timestamp.before.max.ms` on the outputs shortens them. The fence does not replace the wait, since that would leave a frozen worker's results to the case that is still open.
+`message.timestamp.before.max.ms` on the outputs shortens them. The fence does not replace the wait, since that would leave a frozen worker's results to the case that is left.
 
 Sending the successor's first real batch under the old producer id was reasoned through, and not built. A broker takes a batch with the same sequence and count for a copy and acknowledges it, so every successor would have to read back which batch was written.
 And it protects no partition to which no successor writes, where a result of the lost commit would still appear.

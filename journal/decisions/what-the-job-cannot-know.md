@@ -1,0 +1,32 @@
+# Stating a rule where no answer can be known
+
+## The problem
+The README of 9d552cb60 listed 17 wrong answers. The design of their fixes found that most keep a part which no system could get right, and gave each such remainder a letter and an argument.
+A list of bugs is the wrong place for those, since it promises a fix. But a list of things that cannot be known is a good place to hide a bug. So a reader who had written neither the arguments nor the fixes checked each one.
+
+## The test for an argument
+An argument stands if two runs agree in all that any client of Kafka could have seen, and need different answers. It is not enough that they agree in what our job has recorded.
+If the two runs differ only in what we do not look at, the case is a bug or a choice. A choice must name the cost that we refuse.
+
+## What the check found
+| remainder | bug | verdict |
+| --- | --- | --- |
+| C | [TX4a](../bugs/bug-TX4a-another-writers-later-changes.md) | It stands, but the argument covered only half. |
+| G | [KN6](../bugs/bug-KN6-senders-that-cannot-send.md) | It stands. One of its three triggers could be narrowed. |
+| E | [KN12](../bugs/bug-KN12-results-that-depend-on-timing.md) | A choice. |
+| I | [E6](../bugs/bug-E6-lost-commits-results-arrive-late.md) | A choice. |
+
+**C.** The design's two runs are a held event and a slow sender who answers the change. They agree in the log and in every arrival, and PR86 demands the new row for the second. That settles an event whose arrival a node has seen.
+It does not settle the bug's own test, in which the event arrives before anybody can read again. A clock that newly goes wrong in a gap is excused there, so a job might go by each change's timestamp, and pass over the first writer's.
+That half needs another pair. A writer whose clock is 25 s fast, followed by a sound one, leaves the same timestamps, and a job cannot tell an outage of Kafka from being cut off itself.
+9d552cb60 gives that run the right row, so passing over the change would trade one wrong answer for another. The test now has both halves.
+
+**G.** A sender that is cut off leaves no trace anywhere in Kafka, and nor does one that is slow to reconnect. A coordinator whose partition is offline does leave one, and that was the trigger in the outside test.
+A job could hold every idle watermark while any partition of `__transaction_state` is offline. It would need the right to describe that topic, and would stop the windows of jobs whose senders have no transactions.
+It would also leave the case of a sender that cannot reach a healthy coordinator, so the rule would read the same. We did not build it, and the manual says that the job does not watch the coordinators.
+
+**E.** The bug's page said that two runs look alike. That is true only for the job that keeps up, which cannot know that a row will follow. The job that is behind could be made to agree with it, and two attempts did so.
+Both lost the right prices of a backfill. Ticks would not save those, since the snapshot really does arrive after the watermarks have passed. So this is a choice, and the manual calls it one.
+
+**I.** The manual had it among the things that cannot be known. The job indeed cannot tell the two runs apart, but waiting is safe in both, so it is a choice.
+The design proposed a setting for that wait. There is none: whoever would turn it on can instead keep the journal on three replicas, which costs no time.
