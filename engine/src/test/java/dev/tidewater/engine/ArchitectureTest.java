@@ -112,6 +112,34 @@ class ArchitectureTest {
                 .check(ENGINE);
     }
 
+    @Test
+    void theOrderOfCallsAndTheirStateKnowNothingOfEachOther() {
+        String order = "order|input|join|broadcast|ticks";
+        String state = "state|cache|timers|lsm|migration";
+        workerPartsUseNoneOf(order, state + "|call|commit|term").check(ENGINE);
+        workerPartsUseNoneOf(state, order).check(ENGINE);
+    }
+
+    @Test
+    void onlyTheTermKnowsWhichStateBackendItHas() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("..engine.worker.cache", "..engine.worker.term")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..engine.worker.cache")
+                .check(ENGINE);
+    }
+
+    private static ArchRule workerPartsUseNoneOf(String parts, String others) {
+        return noClasses()
+                .that()
+                .resideInAPackage("..engine.worker.[" + parts + "]")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("..engine.worker.[" + others + "]");
+    }
+
     private static ArchRule partUsesNoneOf(String part, String others) {
         return noClasses()
                 .that()

@@ -13,12 +13,12 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.ReadersBytes;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.CellRange;
-import dev.tidewater.engine.worker.cache.PinnedPages;
-import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.state.CellFilter;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Pins;
+import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
@@ -55,10 +55,10 @@ final class QueryHandler {
     private static final Duration SECOND_CHANCE = Duration.ofMillis(500);
 
     /** A read that has not been evaluated to its end. It starts again after each miss, since its key may have changed. */
-    private static final class Reading {
+    private final class Reading {
         final Request.Read request;
         final Consumer<Response> reply;
-        final PinnedPages pins = new PinnedPages();
+        final Pins pins = taskContext.termContext().memory().newPins();
 
         /** Its share of {@link QueryHandler#pinnedBytes}. */
         long pinnedBytes;
@@ -119,7 +119,7 @@ final class QueryHandler {
             decline(reading, "the key's range is changing hands");
         } else if (waiting >= MAX_WAITING
                 || waitingBytes >= MAX_WAITING_BYTES
-                || owner.get().state().cache().loadsInFlight() >= MAX_WAITING) {
+                || owner.get().state().backend().loadsInFlight() >= MAX_WAITING) {
             decline(reading, "too many reads are waiting");
         } else {
             // It pins again what it still needs, before anything can be evicted.
@@ -131,8 +131,8 @@ final class QueryHandler {
 
     private void evaluate(RangeProcessor owner, JobCall<?, ?> call, Reading reading) {
         Request.Read read = reading.request;
-        RangeCache cache = owner.state().cache();
-        CachedKey key = cache.key(read.key());
+        StateBackend backend = owner.state().backend();
+        KeyHandle key = backend.open(read.key());
         if (read.cells().isPresent()) {
             long nowMillis = taskContext.stages().clock().nowMillis();
             long watermark = owner.marks().committedWatermarkOf(key.hash());
@@ -146,7 +146,7 @@ final class QueryHandler {
                 decline(reading, objection.get());
                 return;
             }
-            CellRange.read(
+            backend.readCells(
                             key,
                             cells.from(),
                             cells.until(),
@@ -154,7 +154,7 @@ final class QueryHandler {
                             livingIn(call.stage(), cells, nowMillis, watermark),
                             reading.pins,
                             found -> answer(owner, key, Optional.of(found), reading))
-                    .ifPresent(query -> onMiss(reading, cache, key, query));
+                    .ifPresent(query -> onMiss(reading, backend, key, query));
             return;
         }
         int partition = call.partitionOf(read.key());
@@ -179,12 +179,12 @@ final class QueryHandler {
                 view(owner, call, key, reading);
             }
         };
-        CellRange.read(key, CellNames.FIRST, CellNames.LAST, 0, (_, _, _) -> true, reading.pins, onFirstCell)
-                .ifPresent(query -> onMiss(reading, cache, key, query));
+        backend.readCells(key, CellNames.FIRST, CellNames.LAST, 0, CellFilter.ALL, reading.pins, onFirstCell)
+                .ifPresent(query -> onMiss(reading, backend, key, query));
     }
 
-    private void view(RangeProcessor owner, JobCall<?, ?> call, CachedKey key, Reading reading) {
-        RangeCache cache = owner.state().cache();
+    private void view(RangeProcessor owner, JobCall<?, ?> call, KeyHandle key, Reading reading) {
+        StateBackend backend = owner.state().backend();
         long nowMillis = taskContext.stages().clock().nowMillis();
         long watermark = owner.marks().committedWatermarkOf(key.hash());
         int partition = call.partitionOf(key.bytes());
@@ -193,13 +193,13 @@ final class QueryHandler {
         switch (taskContext
                 .running()
                 .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
-            case Outcome.Missed(PageQuery query) -> onMiss(reading, cache, key, query);
+            case Outcome.Missed(PageQuery query) -> onMiss(reading, backend, key, query);
             case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
             case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _, Outcome.Peeked _ -> {}
         }
     }
 
-    private static CellRange.Filter livingIn(Stage<?, ?> stage, Selection cells, long nowMillis, long watermark) {
+    private static CellFilter livingIn(Stage<?, ?> stage, Selection cells, long nowMillis, long watermark) {
         for (StoredExpiry expiry : StoredExpiry.of(stage).values()) {
             if (expiry.isStoredAs(cells.state())) {
                 long millis = expiry.domain() == Timer.Domain.EVENT_TIME ? watermark : nowMillis;
@@ -207,7 +207,7 @@ final class QueryHandler {
                         StoredExpiry.unstamp(bytes, start, length).endMillis() > millis;
             }
         }
-        return (_, _, _) -> true;
+        return CellFilter.ALL;
     }
 
     private static boolean isUnreadable(Stage<?, ?> stage, Selection cells) {
@@ -217,7 +217,7 @@ final class QueryHandler {
                         !cells.reader().canRead(JobSchema.formatsOf(spec).written()));
     }
 
-    private void onMiss(Reading reading, RangeCache cache, CachedKey key, PageQuery query) {
+    private void onMiss(Reading reading, StateBackend backend, KeyHandle key, PageQuery query) {
         reading.pinnedBytes = reading.pins.bytes();
         pinnedBytes += reading.pinnedBytes;
         if (!reading.hasMissed) {
@@ -240,7 +240,7 @@ final class QueryHandler {
             Object load = new Object();
             loads.add(load);
             loop.schedule(LOAD_TURN, () -> endTurn(load));
-            cache.load(key, query, () -> {
+            backend.load(key, query, () -> {
                 // A read that has begun goes on before any other begins, so that few hold pages at a time.
                 loads.remove(load);
                 attempt(reading);
@@ -260,10 +260,11 @@ final class QueryHandler {
         }
     }
 
-    private void answer(RangeProcessor owner, CachedKey key, Optional<byte[]> view, Reading reading) {
+    private void answer(RangeProcessor owner, KeyHandle key, Optional<byte[]> view, Reading reading) {
         boolean allowStale = reading.request.allowStale();
-        boolean atOnce =
-                allowStale && key.lastCommit() <= taskContext.committer().counted();
+        boolean atOnce = allowStale
+                && owner.checkpoints().lastCommitOf(key)
+                        <= taskContext.committer().counted();
         ReadAnswer answer = owner.checkpoints().answer(view, key.hash(), atOnce);
         int bytes = answer.bytes();
         if (bytes > ReadAnswer.MAX_BYTES) {

@@ -177,6 +177,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 first.trust().orElse(Trust.USUAL),
                 layout,
                 ports.loop(),
+                termContext.memory(),
                 clock,
                 broadcasts,
                 draft::maxRecordBytes);

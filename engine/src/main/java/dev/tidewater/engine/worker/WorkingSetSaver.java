@@ -8,11 +8,11 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.WorkingSetFile;
 import dev.tidewater.engine.wire.ByteWriter;
-import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.migration.MigrationThrottle;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.state.WorkingSetPart;
 import dev.tidewater.engine.worker.task.RangeTask;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -111,7 +111,7 @@ final class WorkingSetSaver {
         return files.size() > 1
                 || lineage.wantsWorkingSet()
                 || newerBytes > before.fileBytes() / 2
-                || state.cache().loadedBytes() - before.loadedBytes() > before.fileBytes() / LOADED_SHARE_WHEN_STALE;
+                || state.backend().loadedBytes() - before.loadedBytes() > before.fileBytes() / LOADED_SHARE_WHEN_STALE;
     }
 
     private void copy(RangeTask range, RangeState state, int position, List<byte[]> sections, long bytes) {
@@ -121,7 +121,7 @@ final class WorkingSetSaver {
             committer.afterNextCommit(() -> save(range, state, sections, bytes));
         } else {
             List<PackedKey> keys = new ArrayList<>();
-            int next = state.cache()
+            int next = state.backend()
                     .exportWorkingSet(
                             range.range().slice(),
                             position,
@@ -140,7 +140,7 @@ final class WorkingSetSaver {
 
     private void save(RangeTask range, RangeState state, List<byte[]> sections, long bytes) {
         long entriesBytes = bytesOf(state.lineage().layers(ColumnFamily.ENTRIES));
-        last.put(range.epoch(), new Last(loop.nanos(), bytes, state.cache().loadedBytes(), entriesBytes));
+        last.put(range.epoch(), new Last(loop.nanos(), bytes, state.backend().loadedBytes(), entriesBytes));
         state.upkeep()
                 .saveWorkingSet(MIN_SAVING * bytes < entriesBytes ? sections : List.of(), () -> end(range, state));
     }

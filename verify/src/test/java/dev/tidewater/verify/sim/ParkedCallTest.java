@@ -43,7 +43,7 @@ class ParkedCallTest {
     private final RangeCache cache = new RangeCache(
             new CacheBudget(1 << 30),
             (query, _, _, then) -> then.accept(List.of(new Page(query.from(), query.until(), new byte[0]))));
-    private final CachedKey key = cache.key(Codecs.STRING.encode("key"));
+    private final CachedKey key = cache.open(Codecs.STRING.encode("key"));
     private int reads;
     private int loads;
     private int endings;

@@ -59,7 +59,7 @@ final class BulkLoads {
         memory.bulkRoomBytes -= query.wantedBytes();
         cache.load(key, query, false, loaded -> {
             memory.bulkRoomBytes += query.wantedBytes();
-            pages.add(loaded);
+            pages.add(LoadedPages.of(loaded));
         });
         return true;
     }

@@ -1,10 +1,17 @@
 package dev.tidewater.engine.worker.cache;
 
+import dev.tidewater.engine.worker.state.CallState;
+import dev.tidewater.engine.worker.state.PageSource;
+import dev.tidewater.engine.worker.state.ParkedCopies;
+import dev.tidewater.engine.worker.state.Pins;
+import dev.tidewater.engine.worker.state.RunAheadBudget;
+import dev.tidewater.engine.worker.state.StateBackend;
+import dev.tidewater.engine.worker.state.StateMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** One worker's budget for cells, shared by its ranges and enforced by a clock that sweeps each in turn. */
-public final class CacheBudget {
+public final class CacheBudget implements StateMemory {
     /** Keeps one sweep near a millisecond. */
     private static final int STEPS_PER_SWEEP = 16384;
 
@@ -53,19 +60,37 @@ public final class CacheBudget {
         this.bulkRoomBytes = maxBulkBytes;
     }
 
+    @Override
+    public StateBackend newBackend(PageSource source) {
+        return new RangeCache(this, source);
+    }
+
+    @Override
+    public CallState.Factory newCalls() {
+        return new StateAccess.Shared();
+    }
+
+    @Override
+    public Pins newPins() {
+        return new PinnedPages();
+    }
+
+    @Override
     public ParkedCopies parkedCopies() {
         return parkedCopies;
     }
 
+    @Override
     public RunAheadBudget runAhead() {
         return runAhead;
     }
 
+    @Override
     public long usedBytes() {
         return usedBytes;
     }
 
-    /** How full it is, where 1 is the budget. Only writes that await a snapshot keep it above that for long. */
+    @Override
     public double pressure() {
         return (double) usedBytes / budgetBytes;
     }
@@ -74,7 +99,7 @@ public final class CacheBudget {
         return pressure() > 0.75;
     }
 
-    /** Whether writes that await a snapshot are crowding out what is only read. This is known only once the budget is full. */
+    @Override
     public boolean isCrowdedByWrites() {
         long unflushedBytes = 0;
         for (RangeCache cache : caches) {
@@ -83,12 +108,13 @@ public final class CacheBudget {
         return unflushedBytes > budgetBytes / 2;
     }
 
-    /** Whether eviction is keeping up. A cache that has been in use for long is always full, and still has room for what is newer. */
+    @Override
     public boolean canEvictForMore() {
         return pressure() < 1.1;
     }
 
-    /** Flattens the keys that have been opened, and evicts a little if over budget. Must not run during a job's call. */
+    /** It first flattens the keys that have been opened. */
+    @Override
     public void sweep() {
         if (usedBytes > budgetBytes / FLATTEN_FROM_PART) {
             int flattened = 0;

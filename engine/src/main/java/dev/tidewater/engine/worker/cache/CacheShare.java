@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.cache;
 
+import dev.tidewater.engine.worker.state.PageSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

@@ -2,6 +2,8 @@ package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.worker.cache.CachedPage.Depth;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Unencoded;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * for a page <em>opens</em> it, which makes objects of them until the {@link Evictor} flattens it again. To somebody who still has one of
  * those objects, that is as if the page had been evicted.
  */
-public final class CachedKey {
+public final class CachedKey implements KeyHandle {
     /** The object, the headers of its arrays, and its slots in the table. */
     private static final int OVERHEAD_BYTES = 128;
 
@@ -43,15 +45,7 @@ public final class CachedKey {
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
 
-    /** The commit in which the two positions below are valid. They let a hot key overwrite its own records. */
-    private long markedIn;
-
-    private int groupPosition;
-    private long upsertPosition;
-
-    /**
-     * A value that is newer than the pages, and not in the commit yet.
-     */
+    /** See {@link #held}. */
     @Nullable
     Unencoded<?> held;
 
@@ -73,35 +67,42 @@ public final class CachedKey {
         this.hash = hash;
     }
 
+    @Override
     public byte[] bytes() {
         return key;
     }
 
+    @Override
     public int hash() {
         return hash;
     }
 
-    /** The commit that holds its last event, or 0 if it has had none since it was loaded. */
-    public long lastCommit() {
-        return markedIn;
-    }
-
-    /** Whether a glance shows that it has some state. If not, it may have some all the same. */
+    @Override
     public boolean plainlyHasState() {
         CachedPage page = pageCount() == 0 ? null : pages().likelyPage();
         return held != null || (page != null && page.cells.length > 0);
     }
 
-    /** Whether any read of it would miss. */
+    @Override
     public boolean isCold() {
         return pageCount() == 0 && held == null;
     }
 
-    public boolean isHolding() {
-        return held != null;
+    @Override
+    public @Nullable Unencoded<?> held() {
+        return held;
     }
 
-    /** While calls wait to run on this key, the object must stay in its cache even if all its pages go. */
+    @Override
+    public void hold(@Nullable Unencoded<?> value) {
+        held = value;
+    }
+
+    boolean isIn(CacheShare ofRange) {
+        return share == ofRange;
+    }
+
+    @Override
     public void setRetained(boolean isRetained) {
         retained = isRetained;
         if (!isRetained) {
@@ -130,23 +131,8 @@ public final class CachedKey {
         return pageCount() == 0 && packed == null && loads == null && held == null && !retained;
     }
 
-    /** Where this key's last group is in a commit, or -1. */
-    public int groupPosition(long commit) {
-        return markedIn == commit ? groupPosition : -1;
-    }
-
-    /** Where this key's last upsert is in a commit, or -1. */
-    public long upsertPosition(long commit) {
-        return markedIn == commit ? upsertPosition : -1;
-    }
-
-    public void mark(long commit, int newGroupPosition, long newUpsertPosition) {
-        markedIn = commit;
-        groupPosition = newGroupPosition;
-        upsertPosition = newUpsertPosition;
-    }
-
-    int footprint() {
+    @Override
+    public int footprint() {
         return OVERHEAD_BYTES + key.length;
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.cache;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.RangeDeletions.Stretch;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,41 +4,34 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.state.CellFilter;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Copies a key's first cells between two names out of memory. Unlike a job's scan, it needs no page beyond its limit. */
-public final class CellRange {
-    /** Judges a cell by its value. One that is left out counts only towards the bytes that a read may pass. */
-    public interface Filter {
-        boolean keeps(byte[] bytes, int start, int length);
-    }
-
+/** Copies a key's first cells between two names out of its pages. */
+final class CellRange {
     private static final int MAX_BYTES = 1 << 20;
     private static final int LOAD_BYTES_PER_CELL = 64;
 
     private final CellWriter out = new CellWriter();
     private final int limit;
-    private final Filter filter;
+    private final CellFilter filter;
     private int count;
     private int leftOutBytes;
 
-    private CellRange(int limit, Filter filter) {
+    private CellRange(int limit, CellFilter filter) {
         this.filter = filter;
         this.limit = limit;
     }
 
-    /**
-     * Returns what memory lacks, or else hands over the cells. If it stops early, the next cell's name follows them as a
-     * deletion.
-     */
-    public static Optional<PageQuery> read(
+    /** See {@link StateBackend#readCells}. */
+    static Optional<PageQuery> read(
             CachedKey key,
             byte[] from,
             byte[] until,
             int limit,
-            Filter filter,
+            CellFilter filter,
             PinnedPages pins,
             Consumer<byte[]> then) {
         CellRange range = new CellRange(limit, filter);

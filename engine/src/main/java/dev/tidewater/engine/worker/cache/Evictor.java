@@ -63,7 +63,7 @@ final class Evictor {
         return snapshotThrough;
     }
 
-    void snapshotHolds(long commit) {
+    void onFlushed(long commit) {
         snapshotThrough = Math.max(snapshotThrough, commit);
         unflushedBytes = 0;
         unflushedBytesPassed = 0;

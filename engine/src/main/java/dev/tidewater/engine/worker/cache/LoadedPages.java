@@ -2,15 +2,13 @@ package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.state.Loaded;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What one load brought that the cache lacked. Whoever waited reads from here when the cache has not kept it, so a call
- * makes progress however small memory is. It is right until the key is next written.
- */
-public final class LoadedPages {
-    public static final LoadedPages NONE = new LoadedPages(List.of());
+/** The pieces of pages that one load brought. */
+final class LoadedPages implements Loaded {
+    static final LoadedPages NONE = new LoadedPages(List.of());
 
     private final List<CachedPage> pages;
 
@@ -19,6 +17,11 @@ public final class LoadedPages {
         this.pages = pages;
     }
 
+    static LoadedPages of(Loaded loaded) {
+        return loaded instanceof LoadedPages pages ? pages : NONE;
+    }
+
+    @Override
     public long bytes() {
         long bytes = 0;
         for (CachedPage page : pages) {

@@ -4,6 +4,7 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.worker.state.StoredBytes;
 import java.util.ArrayList;
 import java.util.Map;
 
@@ -79,7 +80,7 @@ final class NumberedEntries<V> {
                 addNeighbours(cell, number);
             }
         } catch (BadRecordException e) {
-            throw StateAccess.unsuited(e);
+            throw StoredBytes.unsuited(e);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.RangeDeletions.Stretch;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

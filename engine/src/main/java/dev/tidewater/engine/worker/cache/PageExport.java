@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.state.WorkingSetPart;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.state.Loaded;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,7 +14,7 @@ final class PageLoad {
     /** The last commit whose writes the answer is sure to hold. Later writes stay in memory until it has come. */
     final long holdsThrough;
 
-    final List<Consumer<LoadedPages>> waiters = new ArrayList<>(1);
+    final List<Consumer<Loaded>> waiters = new ArrayList<>(1);
     boolean mustCache;
 
     PageLoad(PageQuery query, long holdsThrough) {

@@ -1,11 +1,13 @@
 package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Pins;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The pages that a call has read and may read again when it is repeated. They stay in the cache until released. */
-public final class PinnedPages {
+/** Pins whole pages. */
+final class PinnedPages implements Pins {
     /** A call that streams through a large key must not keep all of it. */
     private static final int MAX_BYTES = 256 << 10;
 
@@ -13,22 +15,25 @@ public final class PinnedPages {
     private long maxBytes = MAX_BYTES;
     private long bytes;
 
-    /** For a call that cannot be parked. It starts again after each miss, so it ends only if all that it read stays. */
+    @Override
     public void removeLimit() {
         maxBytes = Long.MAX_VALUE;
     }
 
+    @Override
     public long bytes() {
         return bytes;
     }
 
-    public void add(CachedKey key, PageQuery query) {
-        CachedPage page = key.answering(query);
+    @Override
+    public void add(KeyHandle key, PageQuery query) {
+        CachedPage page = ((CachedKey) key).answering(query);
         if (page != null) {
             add(page);
         }
     }
 
+    @Override
     public void release() {
         for (CachedPage page : pages) {
             page.pins--;

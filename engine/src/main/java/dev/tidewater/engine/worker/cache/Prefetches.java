@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * <p>Keys often step on together, as when a quarter hour begins, and so all ask just when the worker is busiest. What there is no
  * time for is therefore put off. It is not dropped, since a key may not ask again before it needs the page.
  */
-public final class Prefetches {
+final class Prefetches {
     private static final int MAX_PUT_OFF = 32_768;
     private static final int MAX_PASSED_OVER = 128;
 
@@ -34,13 +34,13 @@ public final class Prefetches {
      * @param isAtHand whether the key with a hash can be read from this worker's disk
      * @param takeTurn says whether there is time for one more load now, and counts it
      */
-    public Prefetches(RangeCache cache, IntPredicate isAtHand, BooleanSupplier takeTurn) {
+    Prefetches(RangeCache cache, IntPredicate isAtHand, BooleanSupplier takeTurn) {
         this.isAtHand = isAtHand;
         this.cache = cache;
         this.takeTurn = takeTurn;
     }
 
-    public void add(CachedKey key, List<byte[]> names) {
+    void add(CachedKey key, List<byte[]> names) {
         for (byte[] name : names) {
             Wish wish = new Wish(key, name);
             boolean mustWait = isAtHand.test(key.hash) ? !settle(wish) : wish.isOpen();
@@ -51,7 +51,7 @@ public final class Prefetches {
     }
 
     /** Keys land one after another in a move, so those that have not must not hold up the rest. */
-    public void catchUp() {
+    void catchUp() {
         int passes = Math.min(putOff.size(), MAX_PASSED_OVER);
         while (!putOff.isEmpty() && passes > 0) {
             Wish wish = putOff.getFirst();
@@ -66,7 +66,7 @@ public final class Prefetches {
         }
     }
 
-    public void clear() {
+    void clear() {
         putOff.clear();
     }
 

@@ -7,6 +7,14 @@ import dev.tidewater.engine.storage.cell.LongNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.worker.state.CellFilter;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.PageSource;
+import dev.tidewater.engine.worker.state.Pins;
+import dev.tidewater.engine.worker.state.StateBackend;
+import dev.tidewater.engine.worker.state.WorkingSetPart;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,8 +25,8 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** One epoch's cells in memory: its writes since the last snapshot, which must stay, and whatever else is in use. */
-public final class RangeCache {
+/** One epoch's cells in pages: its writes since the last flush, which must stay, and whatever else is in use. */
+public final class RangeCache implements StateBackend {
     /** Nothing is known of the size of loads until the first has come, and values can be megabytes. */
     private static final int MAX_LOADS_AT_FIRST = 32;
 
@@ -38,7 +46,9 @@ public final class RangeCache {
     private final BulkLoads bulkLoads;
     private final CacheShare share;
     private final Evictor evictor;
+    private final Prefetches prefetches;
 
+    private long lastCommit;
     private long usualLoadBytes;
     private long loadedBytes;
     private int loadsInFlight;
@@ -48,11 +58,12 @@ public final class RangeCache {
         this.bulkLoads = new BulkLoads(memory);
         this.share = new CacheShare(memory, source);
         this.evictor = new Evictor(table, share);
+        this.prefetches = new Prefetches(this, source::isAtHand, source::takePrefetchTurn);
         memory.register(this);
     }
 
-    /** Finds or adds a key. The result is good until the next sweep, or for as long as it is loading or retained. */
-    public CachedKey key(int hash, byte[] bytes, int offset, int length) {
+    @Override
+    public CachedKey open(int hash, byte[] bytes, int offset, int length) {
         CachedKey key = table.find(hash, bytes, offset, length);
         if (key == null) {
             key = add(Arrays.copyOfRange(bytes, offset, offset + length), hash);
@@ -64,33 +75,35 @@ public final class RangeCache {
         return key;
     }
 
-    public CachedKey key(byte[] bytes) {
-        return key(Keys.hash(bytes), bytes, 0, bytes.length);
+    @Override
+    public CachedKey open(byte[] bytes) {
+        return open(Keys.hash(bytes), bytes, 0, bytes.length);
     }
 
-    public void apply(CachedKey key, WriteSet writes, long commit) {
+    @Override
+    public void apply(KeyHandle handle, WriteSet writes, long commit) {
+        CachedKey key = own(handle);
+        if (commit < lastCommit || writes.unencoded() != null) {
+            throw new IllegalStateException(
+                    "writes of commit " + commit + " are unencoded, or follow those of commit " + lastCommit);
+        }
+        lastCommit = commit;
         account(memory.editor.apply(key, writes, commit));
     }
 
-    /** Runs an action when the cache has more of a key. That may not be what was asked for: the action must look again. */
-    public void load(CachedKey key, PageQuery query, Runnable then) {
-        load(key, query, true, _ -> then.run());
-    }
-
-    /**
-     * A query joins one in flight that starts at the same name. It also joins a key's first, which often brings all of it.
-     *
-     * @param mustCache false if the caller can read what it is given, so that a large scan need not go through the cache
-     */
-    public void load(CachedKey key, PageQuery query, boolean mustCache, Consumer<LoadedPages> then) {
+    /** A query joins one in flight that starts at the same name. It also joins a key's first, which often brings all of it. */
+    @Override
+    public void load(KeyHandle handle, PageQuery query, boolean mustCache, Consumer<Loaded> then) {
+        CachedKey key = own(handle);
         joinOrStart(loadToJoin(key, query), key, query, mustCache, then);
     }
 
-    /** As {@link #load}, for queries that are unlikely to answer each other. They do not wait for the first of them. */
-    public void loadTogether(CachedKey key, List<PageQuery> queries, Runnable then) {
+    @Override
+    public void loadTogether(KeyHandle handle, List<PageQuery> queries, Runnable then) {
+        CachedKey key = own(handle);
         boolean isLoading = key.loads != null;
         int[] left = {queries.size()};
-        Consumer<LoadedPages> count = _ -> {
+        Consumer<Loaded> count = _ -> {
             if (--left[0] == 0) {
                 then.run();
             }
@@ -101,7 +114,7 @@ public final class RangeCache {
     }
 
     private void joinOrStart(
-            @Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<LoadedPages> then) {
+            @Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<Loaded> then) {
         PageLoad load = joined;
         boolean isNew = load == null;
         if (load == null) {
@@ -115,29 +128,24 @@ public final class RangeCache {
         }
     }
 
-    /**
-     * Loads all of the map in which a retained key has just missed again, if that is likely to pay. Nothing waits for it.
-     *
-     * @param calls how many of the key's calls are pending
-     * @return whether it has begun a load
-     */
-    public boolean loadInBulk(CachedKey key, PageQuery missed, int calls) {
+    @Override
+    public boolean loadInBulk(KeyHandle handle, PageQuery missed, int calls) {
+        CachedKey key = own(handle);
         return bulkLoads.start(this, key, missed, calls);
     }
 
-    /**
-     * Touches what memory has of keys that are about to be used. A lookup is a chain of reads that each wait for main
-     * memory; taking many chains a link at a time lets the processor wait for them together.
-     */
+    /** A lookup is a chain of reads that each wait for main memory. Taking many chains a link at a time lets the processor wait for them together. */
+    @Override
     public void warm(int[] hashes, int count) {
         table.warm(hashes, count);
     }
 
+    @Override
     public int loadsInFlight() {
         return loadsInFlight;
     }
 
-    /** How much it has loaded and kept in all its life. */
+    @Override
     public long loadedBytes() {
         return loadedBytes;
     }
@@ -146,29 +154,28 @@ public final class RangeCache {
         return loadsInFlight < MAX_LOADS / 2 && hasRoomForLoad();
     }
 
+    @Override
     public boolean hasRoomForLoad() {
         return loadsInFlight < (usualLoadBytes == 0 ? MAX_LOADS_AT_FIRST : MAX_LOADS);
     }
 
-    /** A guess at what the loads in flight will bring. */
+    @Override
     public long expectedBytes() {
         return loadsInFlight * usualLoadBytes;
     }
 
-    /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
+    @Override
     public boolean hasEvictedWrites(int hash) {
         return evictor.hasEvictedWrites(hash);
     }
 
-    /**
-     * While this is set, written pages that are not in use may take a quarter of the cache. To evict one would send all later misses of its key to the store,
-     * since the previous owner would then be out of date.
-     */
+    /** Written pages that are not in use may then take a quarter of the cache. */
+    @Override
     public void spareWrites(boolean spare) {
         evictor.spareWrites(spare);
     }
 
-    /** Takes pages that the previous owner had in memory. */
+    @Override
     public void inherit(PackedKey inherited) {
         int hash = Keys.hash(inherited.key());
         if (isClosed() || hasEvictedWrites(hash)) {
@@ -187,25 +194,22 @@ public final class RangeCache {
         }
     }
 
-    /**
-     * From now on a key that is not in memory starts with what an earlier epoch's cache has of it.
-     *
-     * @param isUnchanged whether that epoch closed with the state that a key with this hash had when this one began
-     */
-    public void takeUp(RangeCache frozen, IntPredicate isUnchanged) {
-        frozenCaches.add(frozen, isUnchanged);
+    @Override
+    public void takeUp(StateBackend frozen, IntPredicate isUnchanged) {
+        frozenCaches.add((RangeCache) frozen, isUnchanged);
     }
 
+    @Override
     public boolean isTakingUp() {
         return !frozenCaches.isEmpty();
     }
 
-    /** Takes over some keys of the {@linkplain #takeUp earlier caches} that have been closed. Returns whether to go on. */
-    public boolean drainClosedCaches(int slots) {
+    @Override
+    public boolean drainClosed(int slots) {
         return frozenCaches.drain(slots, this);
     }
 
-    /** Takes more of the pages that the previous owner had in memory, of a key whose brief has come. */
+    @Override
     public void inheritRest(PackedKey inherited) {
         CachedKey key = table.find(Keys.hash(inherited.key()), inherited.key(), 0, inherited.key().length);
         if (key == null || isClosed() || hasEvictedWrites(key.hash)) {
@@ -219,19 +223,21 @@ public final class RangeCache {
         }
     }
 
-    /** Says that loads will find the writes of all commits up to this one. */
-    public void snapshotHolds(long commit) {
-        evictor.snapshotHolds(commit);
+    @Override
+    public void onFlushed(long commit) {
+        evictor.onFlushed(commit);
         memory.onSnapshot();
     }
 
-    /** Whether the cache, or a load that has just ended, can answer the start of a query. */
-    public boolean knows(CachedKey key, LoadedPages loaded, PageQuery query) {
-        return loaded.answering(key, query) != null;
+    @Override
+    public boolean knows(KeyHandle handle, Loaded loaded, PageQuery query) {
+        CachedKey key = own(handle);
+        return LoadedPages.of(loaded).answering(key, query) != null;
     }
 
-    /** What is left of a forward query after the pages that the cache has at its start, unless those are all that it wants. */
-    public Optional<PageQuery> restOf(CachedKey key, PageQuery query) {
+    @Override
+    public Optional<PageQuery> restOf(KeyHandle handle, PageQuery query) {
+        CachedKey key = own(handle);
         byte[] from = query.from();
         int bytes = 0;
         while (!query.backward() && bytes < query.wantedBytes() && CellNames.compare(from, query.until()) < 0) {
@@ -246,14 +252,11 @@ public final class RangeCache {
         return Optional.empty();
     }
 
-    /**
-     * The pages that answer a query, which must be {@linkplain #knows known}.
-     *
-     * @param extraBytes room for the brief of the key's working set, which follows them
-     */
-    public List<Page> answer(CachedKey key, LoadedPages loaded, PageQuery query, int extraBytes) {
+    @Override
+    public List<Page> answer(KeyHandle handle, Loaded loaded, PageQuery query, int extraBytes) {
+        CachedKey key = own(handle);
         List<Page> row = new ArrayList<>();
-        memory.export.addAnswer(key, loaded, query, row);
+        memory.export.addAnswer(key, LoadedPages.of(loaded), query, row);
         List<Page> pages = LongNames.cutBefore(query, row);
         if (extraBytes > 0) {
             memory.export.addWorkingSet(key, extraBytes, WorkingSetPart.BRIEF, pages);
@@ -261,18 +264,7 @@ public final class RangeCache {
         return pages;
     }
 
-    /** The answer to a query that has waited for so long that the cache may have got it some other way. */
-    public Optional<List<Page>> cachedAnswer(PageQuery query) {
-        CachedKey key = key(query.key());
-        return knows(key, LoadedPages.NONE, query)
-                ? Optional.of(answer(key, LoadedPages.NONE, query, 0))
-                : Optional.empty();
-    }
-
-    /**
-     * Copies out about {@code maxBytes} of a slice's working set, and returns where to go on from, or -1 at the end.
-     * Keys that come or go meanwhile may be missed or repeated. A key that is allowed no bytes is left out.
-     */
+    @Override
     public int exportWorkingSet(
             Slice slice,
             int position,
@@ -309,6 +301,28 @@ public final class RangeCache {
         return pages.isEmpty() ? null : PackedKey.of(key.key, pages);
     }
 
+    @Override
+    public Optional<PageQuery> readCells(
+            KeyHandle key, byte[] from, byte[] until, int limit, CellFilter filter, Pins pins, Consumer<byte[]> then) {
+        return CellRange.read(own(key), from, until, limit, filter, (PinnedPages) pins, then);
+    }
+
+    @Override
+    public void prefetch(KeyHandle key, List<byte[]> names) {
+        prefetches.add(own(key), names);
+    }
+
+    @Override
+    public void tick() {
+        prefetches.catchUp();
+    }
+
+    @Override
+    public void freeze() {
+        prefetches.clear();
+    }
+
+    @Override
     public void close() {
         share.close();
         frozenCaches.clear();
@@ -431,6 +445,13 @@ public final class RangeCache {
             markIfOnTheWay(key, page.from(), pieces);
             before = page;
         }
+    }
+
+    private CachedKey own(KeyHandle handle) {
+        if (handle instanceof CachedKey key && key.isIn(share)) {
+            return key;
+        }
+        throw new IllegalStateException("a key of one epoch was used with the state of another");
     }
 
     private void account(long bytes) {

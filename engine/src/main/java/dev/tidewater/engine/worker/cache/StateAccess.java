@@ -1,15 +1,12 @@
 package dev.tidewater.engine.worker.cache;
 
-import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.KeyState;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
-import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.ListWalks;
@@ -17,6 +14,12 @@ import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
+import dev.tidewater.engine.worker.state.CallState;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Pins;
+import dev.tidewater.engine.worker.state.StoredBytes;
+import dev.tidewater.engine.worker.state.Unencoded;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -25,8 +28,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A job's view of one key for one call: its own writes over the pages in memory. Reused from call to call. */
-public final class StateAccess implements KeyState {
+/** A call's view of a key whose cells lie in pages. */
+public final class StateAccess implements CallState {
     /** What one read may turn into objects. Beyond it the call fails, and not the worker. */
     static final long MAX_READ_BYTES = 128 << 20;
 
@@ -51,22 +54,21 @@ public final class StateAccess implements KeyState {
     private static final byte[] NO_CELLS = {};
     private static final CachedKey NO_KEY = new CachedKey(CellNames.FIRST, 0);
 
-    /** Where a call goes when it reads what memory lacks. */
-    public interface Misses {
-        /** Returns once the load has ended, or throws if the call is to be abandoned. */
-        LoadedPages await(PageQuery query);
-
-        /** Throws, since a call that only {@linkplain StateAccess#peek peeks} has come to a read that memory could answer. */
-        default void stopPeeking() {
-            throw new IllegalStateException("this call cannot peek");
-        }
-    }
-
     /** What all the calls of one stage share. */
-    public static final class Shared {
+    public static final class Shared implements Factory {
         private final Map<String, DeclaredState> states = new HashMap<>();
         private final SharedNames entryNames = new SharedNames();
         private int calls;
+
+        @Override
+        public CallState newCall(Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec) {
+            return new StateAccess(this, misses, checkThread, checkSpec);
+        }
+
+        @Override
+        public Pins newPins() {
+            return new PinnedPages();
+        }
     }
 
     private record DeclaredState(Class<?> kind, byte[] start) {}
@@ -95,21 +97,17 @@ public final class StateAccess implements KeyState {
         this(shared, misses, () -> {}, _ -> {});
     }
 
-    /**
-     * @param checkThread throws if the job's code has come on a thread of its own
-     * @param checkSpec throws if it must not touch that state
-     */
-    public StateAccess(Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec) {
+    private StateAccess(Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec) {
         this.checkSpec = checkSpec;
         this.checkThread = checkThread;
         this.shared = shared;
         this.misses = misses;
     }
 
-    /** @param hot whether more of the key's events are expected in this commit, so that a value may be left unencoded */
-    public void begin(CachedKey newKey, @Nullable PinnedPages newPins, boolean hot) {
-        key = newKey;
-        pins = newPins;
+    @Override
+    public void begin(KeyHandle newKey, @Nullable Pins newPins, boolean hot) {
+        key = (CachedKey) newKey;
+        pins = (PinnedPages) newPins;
         lastAbsent = null;
         keyIsHot = hot;
         isOverEarlierWrites = false;
@@ -125,18 +123,18 @@ public final class StateAccess implements KeyState {
         writes.clear();
     }
 
-    /** Follows {@link #begin}, and takes an earlier call's writes for its own. They may reach the cache while it is parked. */
+    @Override
     public void beginOver(WriteSet earlier) {
         writes.setTo(earlier);
         isOverEarlierWrites = true;
     }
 
-    /** While this is set, the first read of stored state may miss, but is never answered. Such a call must not be resumed. */
+    @Override
     public void peek(boolean onlyPeeks) {
         peeks = onlyPeeks;
     }
 
-    /** Keeps nothing of the last call alive. */
+    @Override
     public void clear() {
         key = NO_KEY;
         pins = null;
@@ -144,7 +142,7 @@ public final class StateAccess implements KeyState {
         writes.clear();
     }
 
-    /** Lets go of pages that the cache may not have, when the call has ended. */
+    @Override
     public void dropLoaded() {
         reader.reset(NO_CELLS);
         if (loaded != LoadedPages.NONE) {
@@ -152,21 +150,22 @@ public final class StateAccess implements KeyState {
         }
     }
 
-    /** No less than a parked call can have made of what it has read. */
+    @Override
     public long bytesRead() {
         return bytesRead + loaded.bytes();
     }
 
-    /** The part of that which it has asked for whole. What a lazy walk has passed is seldom kept. */
+    @Override
     public long copiedBytes() {
         return copiedBytes;
     }
 
-    /** The names at which the key is likely to miss in one of its next calls. */
+    @Override
     public List<byte[]> prefetches() {
         return prefetches;
     }
 
+    @Override
     public WriteSet writes() {
         return writes;
     }
@@ -193,13 +192,14 @@ public final class StateAccess implements KeyState {
     /** @param inMap whether the cell is one of many, so that a miss should also load those that follow */
     <T> @Nullable T get(byte[] name, Codec<T> codec, boolean inMap) {
         requireItsThread();
-        if (writes.unencoded != null && writes.unencoded.isOf(name)) {
-            return writes.unencoded.read(codec);
+        Unencoded<?> own = writes.unencoded();
+        if (own != null && own.isOf(name)) {
+            return own.read(codec);
         }
         int written = writes.find(name);
         if (written >= 0) {
             byte[] value = writes.value(written);
-            return value == null ? null : decode(codec, value, 0, value.length);
+            return value == null ? null : StoredBytes.decode(codec, value, 0, value.length);
         }
         if (writes.deletionCovering(name) != null) {
             return null;
@@ -224,7 +224,7 @@ public final class StateAccess implements KeyState {
         }
         int length = FlatPages.valueLength(flat, cell);
         bytesRead += length;
-        return decode(codec, flat, FlatPages.valueStart(flat, cell), length);
+        return StoredBytes.decode(codec, flat, FlatPages.valueStart(flat, cell), length);
     }
 
     private <T> @Nullable T readFromPages(byte[] name, Codec<T> codec, boolean inMap) {
@@ -255,7 +255,7 @@ public final class StateAccess implements KeyState {
             return null;
         }
         bytesRead += reader.valueLength();
-        return decode(codec, page.cells, reader.valueStart(), reader.valueLength());
+        return StoredBytes.decode(codec, page.cells, reader.valueStart(), reader.valueLength());
     }
 
     /** A call often asks twice, as when it puts an entry that expires. */
@@ -282,7 +282,7 @@ public final class StateAccess implements KeyState {
             onVisit(page, name, name.length, CellPlace.start(place), CellPlace.end(place));
         }
         bytesRead += CellPlace.valueLength(place);
-        return decode(codec, page.cells, CellPlace.valueStart(place), CellPlace.valueLength(place));
+        return StoredBytes.decode(codec, page.cells, CellPlace.valueStart(place), CellPlace.valueLength(place));
     }
 
     <T> void set(byte[] name, Codec<T> codec, T value) {
@@ -338,22 +338,6 @@ public final class StateAccess implements KeyState {
         bytesRead += valueBytes + OBJECT_BYTES_PER_CELL;
     }
 
-    /** Stored bytes that a codec refuses are a fault of the job, and must not pass for a bad input record. */
-    static <T> T decode(Codec<T> codec, byte[] bytes, int offset, int length) {
-        try {
-            return codec.decode(bytes, offset, length);
-        } catch (BadRecordException e) {
-            throw unsuited(e);
-        }
-    }
-
-    static RuntimeException unsuited(BadRecordException refusal) {
-        if (refusal instanceof UnknownSchemaException unknown && unknown.isPending()) {
-            return refusal;
-        }
-        return new IllegalStateException("stored state does not suit its codec: " + refusal.getMessage(), refusal);
-    }
-
     CachedPage pageAt(byte[] name, byte[] until, int wantedBytes) {
         CachedPage page = find(name);
         if (page == null && key.bulk != null) {
@@ -373,7 +357,7 @@ public final class StateAccess implements KeyState {
             page = key.bulk.pageForScan(query);
         }
         while (page == null) {
-            loaded = misses.await(query);
+            loaded = LoadedPages.of(misses.await(query));
             page = loaded.answering(key, query);
         }
         return page;
@@ -415,7 +399,7 @@ public final class StateAccess implements KeyState {
     private @Nullable CachedPage load(byte[] from, byte[] until, int wantedBytes, boolean readAhead) {
         // A call that keeps missing is walking through its state, so it gets more each time.
         int aheadBytes = readAhead ? (int) Math.min(1 + 3 * walkedBytes, MAX_LOAD_BYTES) : 0;
-        loaded = misses.await(new PageQuery(key.key, from, until, wantedBytes, aheadBytes));
+        loaded = LoadedPages.of(misses.await(new PageQuery(key.key, from, until, wantedBytes, aheadBytes)));
         return find(from);
     }
 

@@ -6,6 +6,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.worker.state.StoredBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -134,8 +135,8 @@ record StoredMap<K, V>(StateAccess access, byte[] start, Codec<K> keyCodec, Code
 
     private Map.Entry<K, V> entryAt(CellCursor cell) {
         return Map.entry(
-                StateAccess.decode(keyCodec, cell.name, start.length, cell.nameLength - start.length),
-                StateAccess.decode(valueCodec, cell.value, cell.valueStart, cell.valueLength));
+                StoredBytes.decode(keyCodec, cell.name, start.length, cell.nameLength - start.length),
+                StoredBytes.decode(valueCodec, cell.value, cell.valueStart, cell.valueLength));
     }
 
     private byte[] lowerBound(@Nullable K from) {

@@ -1,5 +1,5 @@
 /**
- * The state that a job sees: pages in memory, in front of whatever holds the rest.
+ * The state backend that keeps cells in pages. The rest of a worker knows it only through {@code worker.state}.
  *
  * <p>Memory knows a key's cells only between certain names. Reading outside them is a <em>miss</em>, which parks the
  * call until a page has been loaded. What is loaded only fills gaps, so it never replaces a newer write, and

@@ -8,7 +8,7 @@ import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.time.OutputBytes;
-import dev.tidewater.engine.worker.cache.Unencoded;
+import dev.tidewater.engine.worker.state.Unencoded;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

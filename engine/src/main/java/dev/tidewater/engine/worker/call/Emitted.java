@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.engine.port.OutputRecords;
-import dev.tidewater.engine.worker.cache.Unencoded;
+import dev.tidewater.engine.worker.state.Unencoded;
 
 /** A record for the output with this place among the job's. */
 public sealed interface Emitted {

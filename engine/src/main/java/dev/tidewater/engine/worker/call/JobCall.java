@@ -54,16 +54,16 @@ import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.LoadedPages;
-import dev.tidewater.engine.worker.cache.PinnedPages;
-import dev.tidewater.engine.worker.cache.StateAccess;
-import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.state.CallState;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.Pins;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -81,12 +81,12 @@ import org.jspecify.annotations.Nullable;
 public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
-    private final class Misses implements StateAccess.Misses {
+    private final class Misses implements CallState.Misses {
         @Override
-        public LoadedPages await(PageQuery query) {
+        public Loaded await(PageQuery query) {
             parking.await(new Outcome.Missed(query));
-            LoadedPages pages = loaded;
-            loaded = LoadedPages.NONE;
+            Loaded pages = loaded;
+            loaded = Loaded.NONE;
             return pages;
         }
 
@@ -106,10 +106,10 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
 
     private final Set<String> expiringByTimeOfDay;
     private final TimeOfDay clock;
-    private final StateAccess access;
+    private final CallState access;
     private final Parking parking;
     private final Supplier<Outcome> code;
-    private final PinnedPages pins = new PinnedPages();
+    private final Pins pins;
     private final TimerChanges timers;
     private final Emissions emissions;
     private final JoinCall<K, V> joinCall;
@@ -119,7 +119,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private final ServiceReplies replies = new ServiceReplies();
     private final MetricChanges metrics = new MetricChanges();
 
-    private LoadedPages loaded = LoadedPages.NONE;
+    private Loaded loaded = Loaded.NONE;
     private boolean pinning;
     private @Nullable WriteSet earlierWrites;
 
@@ -136,7 +136,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
     private Optional<SourceMark> sourceMark = Optional.empty();
 
-    private @Nullable CachedKey key;
+    private @Nullable KeyHandle key;
     private @Nullable Records records;
     private int index;
     private @Nullable Timer timer;
@@ -156,7 +156,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
             TimeOfDay clock,
             Joins joins,
             IntUnaryOperator maxRecordBytes,
-            StateAccess.Shared shared,
+            CallState.Factory states,
             Function<Runnable, Coroutine> coroutines) {
         int number = job.stages().indexOf(stage);
         if (stage.onTimer() != null && !layout.inputs().get(number).timers()) {
@@ -171,7 +171,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
         this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
-        this.access = new StateAccess(shared, new Misses(), parking::requireItsThread, this::check);
+        this.pins = states.newPins();
+        this.access = states.newCall(new Misses(), parking::requireItsThread, this::check);
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey, this::envelope);
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
@@ -227,7 +228,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
 
     /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */
     public Outcome run(
-            CachedKey ofKey, int fromPartition, Records batch, int indexInBatch, Watermark atWatermark, boolean hot) {
+            KeyHandle ofKey, int fromPartition, Records batch, int indexInBatch, Watermark atWatermark, boolean hot) {
         partition = fromPartition;
         key = ofKey;
         records = batch;
@@ -240,7 +241,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     /** @param nowMillis when it was found due. The time of day can jump back before its turn, and it must not then seem early. */
-    public Outcome fire(CachedKey ofKey, KeyedTimer due, long atWatermark, long nowMillis) {
+    public Outcome fire(KeyHandle ofKey, KeyedTimer due, long atWatermark, long nowMillis) {
         leastNowMillis = due.timer().domain() == Timer.Domain.PROCESSING_TIME ? nowMillis : Long.MIN_VALUE;
         key = ofKey;
         timer = due.timer();
@@ -263,8 +264,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         return parking.resume();
     }
 
-    public void onLoaded(PageQuery query, LoadedPages pages) {
-        loaded = isParked() ? pages : LoadedPages.NONE;
+    public void onLoaded(PageQuery query, Loaded pages) {
+        loaded = isParked() ? pages : Loaded.NONE;
         if (!isParked()) {
             pins.removeLimit();
         }
@@ -290,7 +291,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         onContextUsed = action;
     }
 
-    /** See {@link StateAccess#peek}. */
+    /** See {@link CallState#peek}. */
     public void peek(boolean onlyPeeks) {
         access.peek(onlyPeeks);
     }
@@ -315,7 +316,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     public void abandon() {
         parking.abandon();
         replies.clear();
-        loaded = LoadedPages.NONE;
+        loaded = Loaded.NONE;
     }
 
     /** Lets go of everything, so that it can be used for another call. */
@@ -334,7 +335,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
 
     /** Runs the job's view, which never parks. If it is done, {@code then} has had the answer. */
     public Outcome view(
-            CachedKey ofKey, long nowMillis, long atWatermark, PinnedPages readPins, Consumer<Optional<byte[]>> then) {
+            KeyHandle ofKey, long nowMillis, long atWatermark, Pins readPins, Consumer<Optional<byte[]>> then) {
         View<K> view = stage.view();
         if (view == null) {
             return new Outcome.Failed(
@@ -558,7 +559,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
     }
 
-    private void begin(CachedKey ofKey) {
+    private void begin(KeyHandle ofKey) {
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
@@ -581,7 +582,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     private Outcome runCode() {
-        CachedKey ofKey = Objects.requireNonNull(key);
+        KeyHandle ofKey = Objects.requireNonNull(key);
         begin(ofKey);
         try {
             Outcome outcome = Outcome.DONE;
@@ -656,7 +657,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 || places.placeOf(batch, index, watermark).watermark().hasReached(limitMillis);
     }
 
-    private Outcome callForTimer(CachedKey ofKey, Timer due) throws Exception {
+    private Outcome callForTimer(KeyHandle ofKey, Timer due) throws Exception {
         Optional<JoinTimer> ofJoin = stage.isInternal() ? JoinTimer.of(due) : Optional.empty();
         if (ofJoin.isEmpty()) {
             callTimerFunction(ofKey, due);
@@ -671,7 +672,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 : joinHeld(ofKey, ofJoin.get(), event);
     }
 
-    private Outcome joinHeld(CachedKey ofKey, JoinTimer due, JoinState.HeldEvent event) {
+    private Outcome joinHeld(KeyHandle ofKey, JoinTimer due, JoinState.HeldEvent event) {
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
         lookups.beginHeld(event.source());
@@ -693,7 +694,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
     }
 
-    private void callTimerFunction(CachedKey ofKey, Timer due) throws Exception {
+    private void callTimerFunction(KeyHandle ofKey, Timer due) throws Exception {
         TimerFunction<K> function = stage.onTimer();
         if (function == null) {
             throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
@@ -745,11 +746,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 .decode(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
     }
 
-    private boolean isTooLarge(CachedKey key) {
+    private boolean isTooLarge(KeyHandle key) {
         return key.bytes().length + bytesMadeFor(key) > Settings.MAX_EVENT_BYTES;
     }
 
-    private long bytesMadeFor(CachedKey key) {
+    private long bytesMadeFor(KeyHandle key) {
         return emissions.bytes() + access.writes().bytes() + timers.bytes(key.bytes().length);
     }
 

@@ -27,9 +27,10 @@ import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
-import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.state.CallState;
+import dev.tidewater.engine.worker.state.StateMemory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -71,6 +72,7 @@ public final class Stages {
             Trust trust,
             JobTopology layout,
             Loop loop,
+            StateMemory memory,
             JobClock clock,
             BroadcastCopies broadcasts,
             IntUnaryOperator maxRecordBytes) {
@@ -87,11 +89,11 @@ public final class Stages {
         this.joins = new Joins(job, layout, new ProgressClock(loop::wallMillis, loop::nanos), clock);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
-            StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, Coroutine::plain));
+            CallState.Factory states = memory.newCalls();
+            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, loop::coroutine)));
         }
     }
 

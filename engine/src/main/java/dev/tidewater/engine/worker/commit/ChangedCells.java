@@ -4,14 +4,18 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.wire.ByteWriter;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RangeCache;
-import dev.tidewater.engine.worker.cache.WriteSet;
+import dev.tidewater.engine.worker.call.Emitted;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.StateBackend;
+import dev.tidewater.engine.worker.state.WriteSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one epoch's writes into its cache, and into the groups that the next commit will hold. A key that writes the
+ * Takes one epoch's writes into its backend, and into the groups that the next commit will hold. A key that writes the
  * same cells again overwrites its previous group, so a hot key costs the journal no more than a cold one; and if its only
  * write is a value that came unencoded, the key just holds it until the commit is sealed.
  */
@@ -22,28 +26,70 @@ public final class ChangedCells {
     /** Nor are those that groups of this size have helped to grow, as those of long keys do. */
     private static final int LARGE_GROUP_BYTES = 8 << 10;
 
-    private final RangeCache cache;
+    private record Uncounted(long number, TouchedKeys keys) {}
+
+    private final StateBackend backend;
     private final CommitDraft draft;
-    private final List<CachedKey> holders = new ArrayList<>();
+    private final List<KeyHandle> holders = new ArrayList<>();
     private final Groups oldGroup = new Groups();
+
+    /** The commits that have calls of this range and do not count yet, oldest first. */
+    private final Deque<Uncounted> uncounted = new ArrayDeque<>();
+
+    private @Nullable TouchedKeys spare;
     private ByteWriter groups = new ByteWriter(256);
     private CellWriter cells = new CellWriter();
     private boolean hasLargeGroup;
 
-    public ChangedCells(RangeCache cache, CommitDraft draft) {
-        this.cache = cache;
+    public ChangedCells(StateBackend backend, CommitDraft draft) {
+        this.backend = backend;
         this.draft = draft;
     }
 
-    /** Adds one call's writes, and returns where the key's last group is, or -1. */
-    public int add(CachedKey key, WriteSet writes) {
+    /** Adds one call's writes. */
+    public void add(KeyHandle key, WriteSet writes) {
+        TouchedKeys keys = touchedNow();
+        int slot = keys.add(key);
         boolean wasHolding = key.isHolding();
         int heldBytes = writes.leaveWith(key);
         if (heldBytes >= 0 && !wasHolding) {
             holders.add(key);
             draft.reserve(heldBytes + key.bytes().length);
         }
-        return heldBytes >= 0 || writes.isEmpty() ? key.groupPosition(draft.number()) : write(key, writes);
+        if (heldBytes < 0 && !writes.isEmpty()) {
+            keys.setGroupAt(slot, write(key, writes, keys.groupAt(slot)));
+        }
+    }
+
+    /** Adds the records that the same call emitted. An upsert may overwrite the key's last. */
+    public void addOutputs(KeyHandle key, List<Emitted> emitted) {
+        TouchedKeys keys = touchedNow();
+        int slot = keys.add(key);
+        long upsert = draft.addOutputs(key.bytes(), emitted, keys.upsertAt(slot));
+        // A key that has not written is not known to be hot.
+        keys.setUpsertAt(slot, keys.groupAt(slot) >= 0 || key.isHolding() ? upsert : draft.settle(upsert));
+    }
+
+    /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
+    public boolean mayPutOffEncoding(KeyHandle key) {
+        return groupOf(key) >= 0 && draft.hasRoomForUnencoded();
+    }
+
+    /** The commit that holds a key's last call, or 0 if that is known to count. */
+    public long lastCommitOf(KeyHandle key) {
+        for (Uncounted commit : uncounted.reversed()) {
+            if (commit.keys().find(key) != TouchedKeys.NONE) {
+                return commit.number();
+            }
+        }
+        return 0;
+    }
+
+    public void onCounted(long commit) {
+        while (!uncounted.isEmpty() && uncounted.getFirst().number() <= commit) {
+            spare = uncounted.removeFirst().keys();
+            spare.clear();
+        }
     }
 
     public boolean isEmpty() {
@@ -51,9 +97,9 @@ public final class ChangedCells {
     }
 
     public byte[] drain() {
-        for (CachedKey key : holders) {
+        for (KeyHandle key : holders) {
             if (key.isHolding()) {
-                write(key, new WriteSet());
+                write(key, new WriteSet(), groupOf(key));
             }
         }
         holders.clear();
@@ -72,10 +118,28 @@ public final class ChangedCells {
         return (long) groups.array().length + cells.array().length;
     }
 
-    private int write(CachedKey key, WriteSet writes) {
+    private TouchedKeys touchedNow() {
+        if (!isDraftTouched()) {
+            uncounted.add(new Uncounted(draft.number(), spare == null ? new TouchedKeys() : spare));
+            spare = null;
+        }
+        return uncounted.getLast().keys();
+    }
+
+    private boolean isDraftTouched() {
+        return !uncounted.isEmpty() && uncounted.getLast().number() == draft.number();
+    }
+
+    /** Where a key's last group is in this commit, or -1. */
+    private int groupOf(KeyHandle key) {
+        int slot = isDraftTouched() ? touchedNow().find(key) : TouchedKeys.NONE;
+        return slot == TouchedKeys.NONE ? -1 : touchedNow().groupAt(slot);
+    }
+
+    /** Returns where the key's last group now is. */
+    private int write(KeyHandle key, WriteSet writes, int previous) {
         writes.encodeAllOf(key);
-        cache.apply(key, writes, draft.number());
-        int previous = key.groupPosition(draft.number());
+        backend.apply(key, writes, draft.number());
         int position = groups.size();
         cells.clear();
         writes.writeTo(cells);

@@ -15,9 +15,8 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.Unencoded;
 import dev.tidewater.engine.worker.call.Emitted;
+import dev.tidewater.engine.worker.state.Unencoded;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -176,9 +175,9 @@ public final class CommitDraft {
         bytes += moreBytes;
     }
 
-    /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
-    public boolean mayPutOffEncoding(CachedKey key) {
-        return key.groupPosition(number) >= 0 && reservedBytes < Settings.MAX_RESERVED_BYTES && onWrite == null;
+    /** Whether there is room to set aside for what one more call leaves unencoded. */
+    boolean hasRoomForUnencoded() {
+        return reservedBytes < Settings.MAX_RESERVED_BYTES && onWrite == null;
     }
 
     /** Has each record's partition told as it is added. None is left unencoded meanwhile, since that puts off choosing its partition. */

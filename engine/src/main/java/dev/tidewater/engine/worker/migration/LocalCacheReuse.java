@@ -5,7 +5,7 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Ancestor;
 import dev.tidewater.engine.protocol.Grant;
-import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.state.StateBackend;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -22,17 +22,17 @@ final class LocalCacheReuse {
 
     private final Ports ports;
     private final Ancestry ancestry;
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final Function<Epoch, Optional<RangeState>> frozenCopies;
     private final Set<Epoch> epochs = new HashSet<>();
     private boolean draining;
 
     /** @param frozenCopies finds this term's closed epochs */
     LocalCacheReuse(
-            Ports ports, Ancestry ancestry, RangeCache cache, Function<Epoch, Optional<RangeState>> frozenCopies) {
+            Ports ports, Ancestry ancestry, StateBackend backend, Function<Epoch, Optional<RangeState>> frozenCopies) {
         this.ports = ports;
         this.ancestry = ancestry;
-        this.cache = cache;
+        this.backend = backend;
         this.frozenCopies = frozenCopies;
         takeUpCaches();
     }
@@ -65,13 +65,13 @@ final class LocalCacheReuse {
         for (Epoch epoch : ancestry.epochs()) {
             Optional<RangeState> frozen = frozenCopies.apply(epoch);
             if (frozen.isPresent() && epochs.add(epoch)) {
-                cache.takeUp(frozen.get().cache(), hash -> ancestry.isUnchangedSince(epoch, hash));
+                backend.takeUp(frozen.get().backend(), hash -> ancestry.isUnchangedSince(epoch, hash));
             }
         }
     }
 
     private void drain() {
-        draining = cache.drainClosedCaches(SLOTS_PER_STEP);
+        draining = backend.drainClosed(SLOTS_PER_STEP);
         if (draining) {
             ports.loop().schedule(BETWEEN_STEPS, this::drain);
         }

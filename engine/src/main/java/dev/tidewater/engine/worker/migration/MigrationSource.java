@@ -11,11 +11,11 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.PageQuery;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.LoadedPages;
-import dev.tidewater.engine.worker.cache.RangeCache;
-import dev.tidewater.engine.worker.cache.WorkingSetPart;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.StateBackend;
+import dev.tidewater.engine.worker.state.WorkingSetPart;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -63,7 +63,7 @@ public final class MigrationSource {
                         fetch.epoch(),
                         reply,
                         state -> fetch(
-                                state.cache(),
+                                state.backend(),
                                 fetch.touches(),
                                 state.openFetches().add(reply)));
             case Request.ReadSpan read ->
@@ -98,12 +98,12 @@ public final class MigrationSource {
                 .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
     }
 
-    private void fetch(RangeCache cache, List<Request.Touch> touches, Consumer<Response> reply) {
+    private void fetch(StateBackend backend, List<Request.Touch> touches, Consumer<Response> reply) {
         TreeMap<Integer, PackedKey> answers = new TreeMap<>();
         long[] bytes = {0};
         for (int i = 0; i < touches.size(); i++) {
             int index = i;
-            answer(cache, touches.get(i), LoadedPages.NONE, () -> bytes[0] < MAX_ANSWER_BYTES, pages -> {
+            answer(backend, touches.get(i), Loaded.NONE, () -> bytes[0] < MAX_ANSWER_BYTES, pages -> {
                 bytes[0] += pages.pages().length;
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
@@ -116,22 +116,22 @@ public final class MigrationSource {
     }
 
     private static void answer(
-            RangeCache cache,
+            StateBackend backend,
             Request.Touch touch,
-            LoadedPages loaded,
+            Loaded loaded,
             BooleanSupplier hasRoom,
             Consumer<PackedKey> then) {
         PageQuery query = touch.query();
-        CachedKey key = cache.key(query.key());
+        KeyHandle key = backend.open(query.key());
         // A scan that stopped at the first gap in this cache would cost the asker another round trip.
-        Optional<PageQuery> rest = loaded == LoadedPages.NONE ? cache.restOf(key, query) : Optional.empty();
+        Optional<PageQuery> rest = loaded == Loaded.NONE ? backend.restOf(key, query) : Optional.empty();
         if (!hasRoom.getAsBoolean()) {
             then.accept(PackedKey.of(query.key(), List.of()));
-        } else if (rest.isEmpty() && cache.knows(key, loaded, query)) {
+        } else if (rest.isEmpty() && backend.knows(key, loaded, query)) {
             int extraBytes = touch.first() ? WORKING_SET_BYTES_PER_KEY : 0;
-            then.accept(PackedKey.of(query.key(), cache.answer(key, loaded, query, extraBytes)));
+            then.accept(PackedKey.of(query.key(), backend.answer(key, loaded, query, extraBytes)));
         } else {
-            cache.load(key, rest.orElse(query), false, pages -> answer(cache, touch, pages, hasRoom, then));
+            backend.load(key, rest.orElse(query), false, pages -> answer(backend, touch, pages, hasRoom, then));
         }
     }
 
@@ -155,7 +155,7 @@ public final class MigrationSource {
 
     private Response workingSet(RangeState state, Request.ReadWorkingSet read) {
         List<PackedKey> keys = new ArrayList<>();
-        int next = state.cache()
+        int next = state.backend()
                 .exportWorkingSet(
                         read.slice(),
                         Math.max(0, read.position()),

@@ -17,13 +17,12 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.sst.SstView;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.PageSource;
-import dev.tidewater.engine.worker.cache.Prefetches;
-import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.LsmMaintenance;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.lsm.SstLoads;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.PageSource;
+import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,12 +49,21 @@ public final class RangeState {
             return lineage.isReadable()
                     && context.term().localFiles().files().isSurelyAbsent(lineage.readableState(), key, name);
         }
+
+        @Override
+        public boolean isAtHand(int hash) {
+            return local || mayHaveLocally(hash);
+        }
+
+        @Override
+        public boolean takePrefetchTurn() {
+            return context.throttle().takePrefetchTurn();
+        }
     }
 
     private final MigrationContext context;
     private final RangeManifest lineage;
-    private final RangeCache cache;
-    private final Prefetches prefetches;
+    private final StateBackend backend;
     private final LsmMaintenance upkeep;
     private final Ancestry ancestry;
     private final LocalCacheReuse homecoming;
@@ -91,11 +99,7 @@ public final class RangeState {
         this.context = context;
         this.lineage = new RangeManifest(
                 start, context.term().admission(), context.term().localFiles());
-        this.cache = new RangeCache(context.term().memory(), new Misses());
-        this.prefetches = new Prefetches(
-                cache,
-                hash -> local || mayHaveLocally(hash),
-                () -> context.throttle().takePrefetchTurn());
+        this.backend = context.term().memory().newBackend(new Misses());
         this.upkeep = new LsmMaintenance(
                 context.term().ports(),
                 context.term().settings(),
@@ -105,7 +109,7 @@ public final class RangeState {
                 new LsmMaintenance.Listener() {
                     @Override
                     public void onSnapshot(long throughCommit) {
-                        cache.snapshotHolds(throughCommit);
+                        backend.onFlushed(throughCommit);
                     }
 
                     @Override
@@ -114,11 +118,11 @@ public final class RangeState {
                         onLineageChanged.run();
                     }
                 });
-        this.homecoming = new LocalCacheReuse(context.term().ports(), ancestry, cache, frozenCopies);
+        this.homecoming = new LocalCacheReuse(context.term().ports(), ancestry, backend, frozenCopies);
         this.sources = new PreviousOwners(context, grant, this::retryLoads);
         this.firstTouch = new OnDemandFetcher(context, sources, this::sourceFor);
-        this.workingSet = new WorkingSetCopy(context, sources, ancestry, lineage.slice(), cache);
-        this.restore = new WorkingSetRestore(context, lineage, cache, workingSet);
+        this.workingSet = new WorkingSetCopy(context, sources, ancestry, lineage.slice(), backend);
+        this.restore = new WorkingSetRestore(context, lineage, backend, workingSet);
         this.runs = new SstCopy(context, sources, lineage, restore);
         this.readBackoff = new Backoff(context.term().ports().loop());
         this.local = lineage.isLocal();
@@ -156,8 +160,8 @@ public final class RangeState {
         return isServed() && !lateness.isProlonged() ? Tasks.Kind.UPKEEP : Tasks.Kind.RECOVERY;
     }
 
-    public RangeCache cache() {
-        return cache;
+    public StateBackend backend() {
+        return backend;
     }
 
     public RangeManifest lineage() {
@@ -191,9 +195,9 @@ public final class RangeState {
     }
 
     /** Says where a key is about to walk. While the working set is on its way, that brings those pages more cheaply. */
-    public void prefetch(CachedKey key, List<byte[]> names) {
+    public void prefetch(KeyHandle key, List<byte[]> names) {
         if (workingSet.isDone()) {
-            prefetches.add(key, names);
+            backend.prefetch(key, names);
         }
     }
 
@@ -271,10 +275,10 @@ public final class RangeState {
             firstTouch.giveUp();
         }
         local = lineage.isLocal();
-        cache.spareWrites(!local && isServed());
+        backend.spareWrites(!local && isServed());
         landed |= local && workingSet.isDone();
         homecoming.tick();
-        if (!cache.isTakingUp()) {
+        if (!backend.isTakingUp()) {
             ancestry.forgetIfNeedless();
         }
         if (!local
@@ -292,7 +296,7 @@ public final class RangeState {
                 upkeep.dropWorkingSets();
             }
             runs.resume();
-            prefetches.catchUp();
+            backend.tick();
             if (!context.throttle().isPressed()) {
                 upkeep.mergeIfDue();
             }
@@ -303,7 +307,7 @@ public final class RangeState {
     public void freeze() {
         frozen = true;
         upkeep.freeze();
-        prefetches.clear();
+        backend.freeze();
         workingSet.stop();
         restore.stop();
         runs.stop();
@@ -320,7 +324,7 @@ public final class RangeState {
         upkeep.close();
         sources.close();
         firstTouch.close();
-        cache.close();
+        backend.close();
         lineage.close();
     }
 
@@ -352,7 +356,7 @@ public final class RangeState {
             then.accept(pages);
         };
         boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
-        if (!local && cache.loadsInFlight() == MANY_LOADS) {
+        if (!local && backend.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
             context.term().ports().witness().saw(mark);
@@ -384,10 +388,10 @@ public final class RangeState {
             PageQuery query, boolean first, BooleanSupplier isWanted, Consumer<List<Page>> then, Runnable again) {
         if (closed) {
             return;
-        } else if (lineage.isReadable() && !(cache.loadsInFlight() >= MANY_LOADS && loadsAwaitWorkingSet())) {
+        } else if (lineage.isReadable() && !(backend.loadsInFlight() >= MANY_LOADS && loadsAwaitWorkingSet())) {
             readRuns(query, first, isWanted, then, again, null);
         } else {
-            parkedLoads.add(() -> cache.cachedAnswer(query).ifPresentOrElse(then, again));
+            parkedLoads.add(() -> backend.cachedAnswer(query).ifPresentOrElse(then, again));
             if (spanCopy != null) {
                 spanCopy.onNeeded();
             }
@@ -414,7 +418,7 @@ public final class RangeState {
 
     /** An old owner's copy is right for every gap in memory, until one of this epoch's writes has left memory. */
     private boolean mayFetch(int hash) {
-        if (!local && cache.hasEvictedWrites(hash)) {
+        if (!local && backend.hasEvictedWrites(hash)) {
             context.term().ports().witness().saw(CoverageMark.FETCH_AVOIDED_STALE_SOURCE);
             return false;
         }

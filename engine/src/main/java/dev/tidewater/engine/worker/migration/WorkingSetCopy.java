@@ -10,7 +10,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.storage.cell.PackedKey;
-import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,7 +38,7 @@ final class WorkingSetCopy {
     private final PreviousOwners sources;
     private final Ancestry ancestry;
     private final Slice slice;
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final Set<Source> asked = new HashSet<>();
     private final List<Source> owingRest = new ArrayList<>();
     private final Map<PassOf, Integer> positions = new HashMap<>();
@@ -50,12 +50,13 @@ final class WorkingSetCopy {
     private boolean isOverdue;
     private boolean lacksKeys;
 
-    WorkingSetCopy(MigrationContext context, PreviousOwners sources, Ancestry ancestry, Slice slice, RangeCache cache) {
+    WorkingSetCopy(
+            MigrationContext context, PreviousOwners sources, Ancestry ancestry, Slice slice, StateBackend backend) {
         this.context = context;
         this.sources = sources;
         this.ancestry = ancestry;
         this.slice = slice;
-        this.cache = cache;
+        this.backend = backend;
     }
 
     /** @param here finds a source's own copy, if its cache is on this worker and is taken up in place */
@@ -216,13 +217,13 @@ final class WorkingSetCopy {
         if (!ancestry.isUnchangedSince(source.epoch(), Keys.hash(key.key()))) {
             context.term().ports().witness().saw(CoverageMark.STALE_WORKING_SET_KEY_REFUSED);
         } else if (pass == Pass.BRIEFS) {
-            cache.inherit(key);
+            backend.inherit(key);
         } else {
-            if (cache.isTakingUp()) {
+            if (backend.isTakingUp()) {
                 // Its brief may lie in a frozen cache.
-                cache.inherit(key);
+                backend.inherit(key);
             }
-            cache.inheritRest(key);
+            backend.inheritRest(key);
         }
     }
 }

@@ -8,8 +8,8 @@ import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.SstViews;
 import dev.tidewater.engine.storage.sst.WorkingSetScan;
-import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,14 +32,14 @@ final class WorkingSetRestore {
 
     private final MigrationContext context;
     private final RangeManifest lineage;
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final WorkingSetCopy copy;
     private Phase phase = Phase.WAITING;
 
-    WorkingSetRestore(MigrationContext context, RangeManifest lineage, RangeCache cache, WorkingSetCopy copy) {
+    WorkingSetRestore(MigrationContext context, RangeManifest lineage, StateBackend backend, WorkingSetCopy copy) {
         this.context = context;
         this.lineage = lineage;
-        this.cache = cache;
+        this.backend = backend;
         this.copy = copy;
     }
 
@@ -90,7 +90,7 @@ final class WorkingSetRestore {
                     && context.term().memory().canEvictForMore()) {
                 context.term().ports().witness().saw(CoverageMark.WORKING_SET_RESTORED);
                 readNext(scan, layers);
-                keys.forEach(cache::inherit);
+                keys.forEach(backend::inherit);
             } else {
                 stop();
                 layers.forEach(

@@ -3,7 +3,6 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.time.KeyedTimer;
-import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.call.Emitted;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.commit.ChangedCells;
@@ -11,6 +10,7 @@ import dev.tidewater.engine.worker.commit.CombinedRecords;
 import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.state.KeyHandle;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -47,38 +47,39 @@ final class CallEffects {
         this.timers = timers;
     }
 
+    /** Whether more of a key's events are to be expected in this commit, so that its call had best put off encoding. */
+    boolean isHot(KeyHandle key) {
+        return changes.mayPutOffEncoding(key);
+    }
+
     /** For the event at the head of the input. */
-    void acceptEvent(CachedKey key) {
+    void acceptEvent(KeyHandle key) {
         accept(key, null);
     }
 
-    void acceptTimer(CachedKey key, KeyedTimer timer) {
+    void acceptTimer(KeyHandle key, KeyedTimer timer) {
         // First, since the call may have set the same timer again.
         dropTimer(key, timer);
         accept(key, timer);
     }
 
     /** Deletes the timer whose turn it is. Nothing that its call did counts. */
-    void dropTimer(CachedKey key, KeyedTimer timer) {
+    void dropTimer(KeyHandle key, KeyedTimer timer) {
         Objects.requireNonNull(timers).onFired(key, timer);
     }
 
     /** Deletes the timer whose turn it is without calling the job, and may set another in the same commit. */
-    void replaceTimer(CachedKey key, KeyedTimer timer, Optional<Timer> successor) {
+    void replaceTimer(KeyHandle key, KeyedTimer timer, Optional<Timer> successor) {
         window.skip(timer);
         dropTimer(key, timer);
         successor.ifPresent(next -> Objects.requireNonNull(timers).write(key, next, true, Optional.empty()));
     }
 
-    private void accept(CachedKey key, @Nullable KeyedTimer timer) {
-        long commit = draft.number();
+    private void accept(KeyHandle key, @Nullable KeyedTimer timer) {
         JobCall<?, ?> done = window.headCall();
-        int group = changes.add(key, done.writes());
+        changes.add(key, done.writes());
         counters.draftMetrics.add(done.metrics());
-        long upsert = draft.addOutputs(key.bytes(), uncombined(key, timer), key.upsertPosition(commit));
-        // Only a write of this commit keeps the key in the cache, and nothing else knows of an upsert that is held for
-        // it.
-        key.mark(commit, group, group >= 0 || key.isHolding() ? upsert : draft.settle(upsert));
+        changes.addOutputs(key, uncombined(key, timer));
         if (timers != null) {
             timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
         }
@@ -88,7 +89,7 @@ final class CallEffects {
     }
 
     /** The head's records, less those that the draft holds back to combine them. */
-    private List<Emitted> uncombined(CachedKey key, @Nullable KeyedTimer timer) {
+    private List<Emitted> uncombined(KeyHandle key, @Nullable KeyedTimer timer) {
         List<Emitted> emitted = window.headCall().emitted();
         CombinedRecords combined = draft.combined();
         if (!combined.isActive()

@@ -7,13 +7,13 @@ import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.storage.cell.PageQuery;
-import dev.tidewater.engine.worker.cache.ParkedCopies;
-import dev.tidewater.engine.worker.cache.RangeCache;
-import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.state.ParkedCopies;
+import dev.tidewater.engine.worker.state.StateBackend;
+import dev.tidewater.engine.worker.state.WriteSet;
 import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
@@ -33,7 +33,7 @@ final class CallRunner {
     private final TaskContext taskContext;
     private final Stages stages;
     private final CoverageSink witness;
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final ParkedCopies copies;
     private final int partition;
     private final PartitionParts parts;
@@ -50,7 +50,7 @@ final class CallRunner {
     /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
     CallRunner(
             TaskContext taskContext,
-            RangeCache cache,
+            StateBackend backend,
             int partition,
             Epoch epoch,
             Supplier<JobCall<?, ?>> newCall,
@@ -61,7 +61,7 @@ final class CallRunner {
         this.taskContext = taskContext;
         this.stages = taskContext.stages();
         this.witness = taskContext.termContext().ports().witness();
-        this.cache = cache;
+        this.backend = backend;
         this.copies = taskContext.termContext().memory().parkedCopies();
         this.partition = partition;
         this.parts = new PartitionParts(taskContext);
@@ -133,7 +133,7 @@ final class CallRunner {
             pending.coldStart = (pending.work instanceof OfEvent ? missesOfEvents : missesOfTimers).newCall();
         }
         List<PageQuery> queries =
-                pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(cache, pending.key.cached);
+                pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(backend, pending.key.cached);
         if (queries.isEmpty()) {
             return false;
         }
@@ -142,7 +142,7 @@ final class CallRunner {
         pending.version = pending.key.version;
         pending.outcome = new Outcome.Missed(queries.getFirst());
         pending.phase = Phase.WAITING;
-        cache.loadTogether(pending.key.cached, queries, () -> {
+        backend.loadTogether(pending.key.cached, queries, () -> {
             if (isStillWaiting(pending, 0)) {
                 pending.phase = Phase.WOKEN;
                 onWoken.accept(pending);
@@ -286,7 +286,7 @@ final class CallRunner {
         }
         taskContext.termContext().counters().misses++;
         boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
-        cache.load(pending.key.cached, query, !runsOnce, pages -> {
+        backend.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
                 if (pending.coldStart != null) {
                     pending.coldStart.onMissAnswered(query, pages);
@@ -300,7 +300,7 @@ final class CallRunner {
         } else {
             pending.key.missedCalls += pending.hasMissed ? 0 : 1;
             pending.hasMissed = true;
-            if (pending.key.missedCalls > 1 && cache.loadInBulk(pending.key.cached, query, pending.key.calls)) {
+            if (pending.key.missedCalls > 1 && backend.loadInBulk(pending.key.cached, query, pending.key.calls)) {
                 witness.saw(CoverageMark.MAP_LOADED_IN_BULK);
             }
         }

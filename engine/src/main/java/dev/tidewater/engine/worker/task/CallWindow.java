@@ -12,8 +12,6 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.RunningCall;
@@ -22,6 +20,8 @@ import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.order.StartedCalls;
 import dev.tidewater.engine.worker.order.TableGate;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
 import java.util.ArrayDeque;
@@ -52,7 +52,7 @@ final class CallWindow implements StartedCalls {
     private final RunningCall running;
     private final Loop loop;
     private final RangeInput input;
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final @Nullable RangeTimers timers;
     private final @Nullable TimerForesight foresight;
     private final RangeKeys keys;
@@ -83,7 +83,7 @@ final class CallWindow implements StartedCalls {
             TaskContext taskContext,
             Epoch epoch,
             RangeInput input,
-            RangeCache cache,
+            StateBackend backend,
             @Nullable RangeTimers timers,
             RangeKeys keys,
             UndeclaredStates.OfRange undeclared,
@@ -97,7 +97,7 @@ final class CallWindow implements StartedCalls {
         this.taskContext = taskContext;
         this.loop = taskContext.termContext().ports().loop();
         this.input = input;
-        this.cache = cache;
+        this.backend = backend;
         this.timers = timers;
         // A timer's lookup time is known only once the event that makes it due has taken effect.
         this.foresight = timers == null || lookups != null ? null : new TimerForesight(timers, keys);
@@ -105,7 +105,7 @@ final class CallWindow implements StartedCalls {
         this.calls = new PendingCalls(taskContext, input, timers);
         this.runner = new CallRunner(
                 taskContext,
-                cache,
+                backend,
                 partition,
                 epoch,
                 this::borrowCall,
@@ -147,7 +147,7 @@ final class CallWindow implements StartedCalls {
     }
 
     /** The outcome of the event at the head of the input. Unless it waits, {@link #endTurn} or {@link #onBlocked} follows. */
-    Outcome runEvent(CachedKey key, long nowMillis, boolean hot) {
+    Outcome runEvent(KeyHandle key, long nowMillis, boolean hot) {
         PendingCall pending = calls.ofNextEvent();
         if (pending != null) {
             return takeTurn(pending, hot);
@@ -167,7 +167,7 @@ final class CallWindow implements StartedCalls {
     }
 
     /** The same for the first timer that is due. */
-    Outcome fire(CachedKey key, KeyedTimer due, long nowMillis) {
+    Outcome fire(KeyHandle key, KeyedTimer due, long nowMillis) {
         PendingCall pending = calls.of(due);
         boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
@@ -191,7 +191,7 @@ final class CallWindow implements StartedCalls {
     }
 
     /** Says that the head has taken effect on a key, or has been set aside. It must still be at the head of the input. */
-    void endTurn(CachedKey key, boolean wasTimer) {
+    void endTurn(KeyHandle key, boolean wasTimer) {
         headCall().lookups().onTurnEnded();
         if (calls.isEmpty()) {
             return;
@@ -363,8 +363,8 @@ final class CallWindow implements StartedCalls {
     private boolean hasRoomFor(PendingCall pending) {
         return switch (pending.phase) {
             case RETIRED -> true;
-            case IDLE -> cache.hasRoomForLoad() && pending.share.hasRoomToStart(cache.expectedBytes());
-            case WAITING, WOKEN, DONE -> cache.hasRoomForLoad() && pending.share.hasRoomToResume();
+            case IDLE -> backend.hasRoomForLoad() && pending.share.hasRoomToStart(backend.expectedBytes());
+            case WAITING, WOKEN, DONE -> backend.hasRoomForLoad() && pending.share.hasRoomToResume();
         };
     }
 
@@ -377,7 +377,7 @@ final class CallWindow implements StartedCalls {
                 if (rank > before && calls.lastEventRank() == before) {
                     warmFrom(batch, index);
                 }
-                CachedKey key = rank > before ? keys.keyIfCallable(batch, index) : null;
+                KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(
                             key, batch, index, rank, keys.watermarkForEventOf(key, watermark), wallMillis);
@@ -399,7 +399,7 @@ final class CallWindow implements StartedCalls {
     private void warmFrom(InputBatch batch, int index) {
         int count = Math.min(nextHashes.length, batch.hashes().length - index);
         System.arraycopy(batch.hashes(), index, nextHashes, 0, count);
-        cache.warm(nextHashes, count);
+        backend.warm(nextHashes, count);
     }
 
     /** A search passes all the timers that are pending already, so it is repeated only when many have had their turn. */
@@ -446,7 +446,7 @@ final class CallWindow implements StartedCalls {
         if (calls.timerCount() >= MAX_PENDING_TIMERS || !calls.timerShare.hasRoomForCall()) {
             return false;
         }
-        CachedKey key = cache.key(timer.key());
+        KeyHandle key = backend.open(timer.key());
         long watermark = PendingCalls.isInProcessingTime(timer)
                 ? watermark()
                 : input.watermarkReaching(timer.timer().atMillis());
@@ -454,7 +454,7 @@ final class CallWindow implements StartedCalls {
         return true;
     }
 
-    private List<PendingCall> cancelledByHead(CachedKey key) {
+    private List<PendingCall> cancelledByHead(KeyHandle key) {
         if (calls.timerCount() == 0 || headCall().timers().isEmpty()) {
             return List.of();
         }

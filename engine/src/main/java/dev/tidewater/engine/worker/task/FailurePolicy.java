@@ -13,7 +13,6 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.KeyedTimer;
-import dev.tidewater.engine.worker.cache.CachedKey;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.commit.DeadLetterWriter;
 import dev.tidewater.engine.worker.input.InputBatch;
@@ -24,6 +23,7 @@ import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.order.RangePosition;
+import dev.tidewater.engine.worker.state.KeyHandle;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +153,7 @@ final class FailurePolicy {
         };
     }
 
-    Screening screenTimer(CachedKey key, KeyedTimer due) {
+    Screening screenTimer(KeyHandle key, KeyedTimer due) {
         if (!isForbidden(due) || (whySkipWaits(due.timer()).isPresent() && skips.allowsAnotherTry(siteOf(due)))) {
             return Screening.CALL;
         }
@@ -173,7 +173,7 @@ final class FailurePolicy {
         return isKept || block(siteOf(due), "no dead-letter topic can take " + due.timer(), null);
     }
 
-    boolean onTimerRejected(CachedKey key, KeyedTimer due, String reason) {
+    boolean onTimerRejected(KeyHandle key, KeyedTimer due, String reason) {
         Optional<JoinState.HeldEvent> held = window.headCall().releasedEvent();
         boolean isSetAside = held.isPresent()
                 ? rejectsAtHome().add(key.bytes(), held.get(), reason)
@@ -191,7 +191,7 @@ final class FailurePolicy {
         return true;
     }
 
-    boolean onTimerFailed(CachedKey key, KeyedTimer due, Throwable error) {
+    boolean onTimerFailed(KeyHandle key, KeyedTimer due, Throwable error) {
         CallSite site = siteOf(due);
         if (error instanceof UnknownSchemaException unknown && unknown.isPending()) {
             window.onBlocked();
@@ -276,7 +276,7 @@ final class FailurePolicy {
         return rejected;
     }
 
-    private boolean skipOrBlockTimer(CachedKey key, KeyedTimer due) {
+    private boolean skipOrBlockTimer(KeyHandle key, KeyedTimer due) {
         CallSite site = siteOf(due);
         Optional<Remedy.SkipRecord> skip = skips.find(site);
         if (skip.isEmpty()) {

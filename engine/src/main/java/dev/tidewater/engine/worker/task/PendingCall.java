@@ -2,11 +2,11 @@ package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RunAheadBudget;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.RunAheadBudget;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -64,7 +64,7 @@ final class PendingCall {
         /** What a key starts with, and gains for each peek that misses. */
         static final int PEEK_CREDIT = 4;
 
-        final CachedKey cached;
+        final KeyHandle cached;
 
         /** That of its first call, which is charged for keeping it in the cache. */
         final RunAheadBudget.Share share;
@@ -89,7 +89,7 @@ final class PendingCall {
         @Nullable
         Rehearsal rehearsal;
 
-        Key(CachedKey cached, RunAheadBudget.Share share) {
+        Key(KeyHandle cached, RunAheadBudget.Share share) {
             this.cached = cached;
             this.share = share;
         }

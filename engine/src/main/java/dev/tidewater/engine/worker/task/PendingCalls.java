@@ -5,11 +5,11 @@ import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RunAheadBudget;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.RunAheadBudget;
 import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import java.nio.ByteBuffer;
@@ -51,7 +51,7 @@ final class PendingCalls {
 
     private final Deque<PendingCall> events = new ArrayDeque<>();
     private final Map<KeyedTimer, PendingCall> byTimer = new LinkedHashMap<>();
-    private final IdentityHashMap<CachedKey, PendingCall.Key> keys = new IdentityHashMap<>();
+    private final IdentityHashMap<KeyHandle, PendingCall.Key> keys = new IdentityHashMap<>();
 
     /** The same for a stage that keeps no state, where one cached key stands for all. */
     private final Map<ByteBuffer, PendingCall.Key> recordKeys = new HashMap<>();
@@ -145,7 +145,7 @@ final class PendingCalls {
     }
 
     /** Events must be added in order. */
-    PendingCall addEvent(CachedKey key, InputBatch batch, int index, long rank, Watermark watermark, long nowMillis) {
+    PendingCall addEvent(KeyHandle key, InputBatch batch, int index, long rank, Watermark watermark, long nowMillis) {
         // The time of day can jump back.
         latestNowMillis = Math.max(nowMillis, events.isEmpty() ? nowMillis(nowMillis) : latestNowMillis);
         OfEvent event = new OfEvent(batch, index, rank, latestNowMillis);
@@ -161,7 +161,7 @@ final class PendingCalls {
     }
 
     /** @param watermark the one that the job is to see */
-    PendingCall addTimer(CachedKey key, KeyedTimer timer, long watermark, long nowMillis) {
+    PendingCall addTimer(KeyHandle key, KeyedTimer timer, long watermark, long nowMillis) {
         if (isInProcessingTime(timer)) {
             frozenWatermark = watermark();
             frozenNowMillis = nowMillis(nowMillis);
@@ -201,7 +201,7 @@ final class PendingCalls {
 
     /** Makes all that has been started on a key stale, and returns its next event. */
     @Nullable
-    PendingCall onKeyChanged(CachedKey key, @Nullable PendingCall retired) {
+    PendingCall onKeyChanged(KeyHandle key, @Nullable PendingCall retired) {
         PendingCall.Key shared = keys.get(key);
         if (shared == null) {
             return retired == null ? null : retired.key.events.peekFirst();
@@ -212,7 +212,7 @@ final class PendingCalls {
 
     /** Whether nothing else can run on a call's key before its turn. */
     boolean isNextOfItsKey(PendingCall pending) {
-        CachedKey key = pending.key.cached;
+        KeyHandle key = pending.key.cached;
         return switch (pending.work) {
             case OfEvent _ -> pending.earlier == null && followsOnlyEvents(pending);
             case OfTimer timer -> Objects.requireNonNull(timers).isNextOf(key, timer.timer(), watermark());
@@ -240,7 +240,7 @@ final class PendingCalls {
     }
 
     /** In a stage with no state no call becomes stale, but the records of one key still keep their order. */
-    private PendingCall add(CachedKey key, PendingCall.Work work, Watermark watermark, RunAheadBudget.Share share) {
+    private PendingCall add(KeyHandle key, PendingCall.Work work, Watermark watermark, RunAheadBudget.Share share) {
         Optional<ByteBuffer> recordKey = recordKeyOf(work);
         PendingCall.Key shared = recordKey.isPresent() ? recordKeys.get(recordKey.get()) : keys.get(key);
         if (shared == null) {

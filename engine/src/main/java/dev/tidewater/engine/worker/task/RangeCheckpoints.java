@@ -17,6 +17,7 @@ import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.order.RangePosition;
 import dev.tidewater.engine.worker.order.TableGate;
+import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.term.TermContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +120,11 @@ public final class RangeCheckpoints {
                 countedOnly ? counted.offsetOf(hash) : Math.max(position.offset(), sealed.offsetOf(hash)));
     }
 
+    /** The commit that holds a key's last call, or 0 if that is known to count. */
+    public long lastCommitOf(KeyHandle key) {
+        return changes.lastCommitOf(key);
+    }
+
     public boolean hasUnsealedWrites() {
         return !changes.isEmpty();
     }
@@ -191,6 +197,7 @@ public final class RangeCheckpoints {
         committer.afterNextCommit(() -> {
             counted = counted.advancedTo(offset, watermark).advancedBy(added);
             countedWatermark = seenWatermark;
+            changes.onCounted(commit);
             termContext.counters().commitsBeforeLanding += beforeLanding ? 1 : 0;
         });
         return Optional.of(section);

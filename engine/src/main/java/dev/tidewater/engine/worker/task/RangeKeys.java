@@ -5,10 +5,10 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Watermark;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.StateBackend;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the key of each of a range's records, and tells which records have none that belongs here. */
@@ -17,16 +17,16 @@ final class RangeKeys {
     private static final byte[] NO_KEY = {};
 
     private final JobCall<?, ?> call;
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final int partition;
     private final Checkpoint start;
     private final JobTopology layout;
     private final PartitionHistory history;
     private final boolean mayHaveKeysAhead;
 
-    RangeKeys(JobCall<?, ?> call, RangeCache cache, JobTopology layout, Checkpoint start) {
+    RangeKeys(JobCall<?, ?> call, StateBackend backend, JobTopology layout, Checkpoint start) {
         this.call = call;
-        this.cache = cache;
+        this.backend = backend;
         this.partition = start.range().partition();
         this.layout = layout;
         this.history = layout.historyOf(start.epoch(), start.range());
@@ -37,16 +37,16 @@ final class RangeKeys {
 
     /** Null for a record that the job's function is not called for. */
     @Nullable
-    CachedKey keyIfCallable(InputBatch batch, int index) {
+    KeyHandle keyIfCallable(InputBatch batch, int index) {
         Records records = batch.records();
         if (records.isOversized(index)) {
             return null;
         }
         if (!call.isKeyed()) {
-            return cache.key(NO_KEY);
+            return backend.open(NO_KEY);
         }
         return hasKey(records, index) && !isMisplaced(batch, index)
-                ? cache.key(
+                ? backend.open(
                         batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index])
                 : null;
     }
@@ -59,7 +59,7 @@ final class RangeKeys {
      * A merged range can have keys that are ahead of its own watermark. This is as of the epoch's start, since a commit's watermark moves
      * on while that of the pending timers stands still.
      */
-    long leastWatermarkOf(CachedKey key) {
+    long leastWatermarkOf(KeyHandle key) {
         return leastWatermarkOf(key.hash());
     }
 
@@ -68,7 +68,7 @@ final class RangeKeys {
     }
 
     /** With several sources, a key can have an event in one while the range has yet to catch up with it in another. */
-    Watermark watermarkForEventOf(CachedKey key, Watermark ofRange) {
+    Watermark watermarkForEventOf(KeyHandle key, Watermark ofRange) {
         return mayHaveKeysAhead ? ofRange.raisedTo(leastWatermarkOf(key)) : ofRange;
     }
 

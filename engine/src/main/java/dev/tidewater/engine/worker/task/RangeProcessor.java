@@ -7,13 +7,10 @@ import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.commit.ChangedCells;
-import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.PlacementWatch;
@@ -27,6 +24,8 @@ import dev.tidewater.engine.worker.order.Next;
 import dev.tidewater.engine.worker.order.RangePosition;
 import dev.tidewater.engine.worker.order.Sequencer;
 import dev.tidewater.engine.worker.order.TableGate;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.task.FailurePolicy.Screening;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +42,12 @@ public final class RangeProcessor {
     private final Loop loop;
     private final Committer committer;
     private final TermCounters counters;
-    private final CommitDraft draft;
     private final Sampler sampler;
     private final StageMeter stageMeter;
     private final RangePosition position;
     private final RangeInput input;
     private final RangeState state;
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final RangeKeys keys;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
@@ -80,24 +78,23 @@ public final class RangeProcessor {
         this.loop = taskContext.termContext().ports().loop();
         this.committer = taskContext.committer();
         this.counters = taskContext.termContext().counters();
-        this.draft = taskContext.draft();
         this.sampler = taskContext.latencyLog().sampler();
         this.stageMeter = sampler.meterOf(call.stage().name());
         this.position = position;
         this.input = position.input();
         this.state = state;
-        this.cache = state.cache();
-        ChangedCells changes = new ChangedCells(cache, draft);
+        this.backend = state.backend();
+        ChangedCells changes = new ChangedCells(backend, taskContext.draft());
         this.timers = stages.layout().hasTimers(partition) || join != null
-                ? new RangeTimers(taskContext, start.range().slice(), cache, changes, join)
+                ? new RangeTimers(taskContext, start.range().slice(), backend, changes, join)
                 : null;
-        this.keys = new RangeKeys(call, cache, taskContext.inputs().layout(), start);
+        this.keys = new RangeKeys(call, backend, taskContext.inputs().layout(), start);
         this.placement = taskContext.inputs().placementOf(call.stage(), partition);
         this.undeclared = stages.undeclaredIn(partition).ofRange(start.notes());
         BroadcastGate broadcasts = stages.broadcasts().newGate(call.stage(), loop.nanos());
         this.tables = new TableGate(loop, input, taskContext.inputs(), stages.joins(), progress, broadcasts, lookups);
         this.window =
-                new CallWindow(taskContext, start.epoch(), input, cache, timers, keys, undeclared, tables, lookups);
+                new CallWindow(taskContext, start.epoch(), input, backend, timers, keys, undeclared, tables, lookups);
         this.sequencer = new Sequencer(input, timers, window, tables);
         this.checkpoints = new RangeCheckpoints(taskContext, start, position, state, changes, tables, undeclared);
         this.marks = new RangeMarks(stages, position, checkpoints, keys, window, timers);
@@ -212,7 +209,7 @@ public final class RangeProcessor {
                 return turnIsOver;
             }
             if (calls % CALLS_PER_CLOCK_READING == 0 && !input.isEmpty()) {
-                cache.warm(nextHashes, input.peekHashes(nextHashes));
+                backend.warm(nextHashes, input.peekHashes(nextHashes));
             }
             if (!(next == Next.TIMER ? takeTimer() : takeEvent())) {
                 return false;
@@ -239,7 +236,7 @@ public final class RangeProcessor {
     }
 
     private boolean runEvent(InputBatch batch, int index) {
-        CachedKey key = keys.keyIfCallable(batch, index);
+        KeyHandle key = keys.keyIfCallable(batch, index);
         if (key == null) {
             return failures.onBadKey();
         }
@@ -247,7 +244,7 @@ public final class RangeProcessor {
         if (screening != Screening.CALL) {
             return screening == Screening.SET_ASIDE;
         }
-        Outcome outcome = window.runEvent(key, sequencer.nowMillis(), draft.mayPutOffEncoding(key));
+        Outcome outcome = window.runEvent(key, sequencer.nowMillis(), effects.isHot(key));
         boolean isDone = switch (outcome) {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
@@ -275,12 +272,12 @@ public final class RangeProcessor {
         if (due.isEmpty()) {
             return !sequencer.awaitsTimers();
         }
-        CachedKey key = cache.key(due.get().key());
+        KeyHandle key = backend.open(due.get().key());
         Screening screening = failures.screenTimer(key, due.get());
         return screening == Screening.CALL ? fire(key, due.get()) : screening == Screening.SET_ASIDE;
     }
 
-    private boolean fire(CachedKey key, KeyedTimer due) {
+    private boolean fire(KeyHandle key, KeyedTimer due) {
         switch (window.fire(key, due, sequencer.nowMillis())) {
             case Outcome.Done _, Outcome.Late _ -> {
                 if (!failures.keepsWhatWasGivenUp(due)) {

@@ -8,15 +8,14 @@ import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RangeCache;
-import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.commit.ChangedCells;
-import dev.tidewater.engine.worker.commit.CommitDraft;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.order.TimerSchedule;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.StateBackend;
+import dev.tidewater.engine.worker.state.WriteSet;
 import dev.tidewater.engine.worker.timers.TimerQueue;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -32,9 +31,8 @@ final class RangeTimers implements TimerSchedule {
     private static final byte[] EMPTY = {};
     private static final long NEAR_MILLIS = 5_000;
 
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final ChangedCells changes;
-    private final CommitDraft draft;
     private final TimerQueue eventTime;
     private final TimerQueue processingTime;
     private final TimeOfDay clock;
@@ -47,14 +45,17 @@ final class RangeTimers implements TimerSchedule {
     private int lastFiredGrain;
 
     RangeTimers(
-            TaskContext taskContext, Slice slice, RangeCache cache, ChangedCells changes, @Nullable JoinInput join) {
+            TaskContext taskContext,
+            Slice slice,
+            StateBackend backend,
+            ChangedCells changes,
+            @Nullable JoinInput join) {
         this.join = join;
-        this.cache = cache;
+        this.backend = backend;
         this.changes = changes;
-        this.draft = taskContext.draft();
         this.clock = taskContext.stages().clock();
-        this.eventTime = new TimerQueue(cache, slice, Timer.Domain.EVENT_TIME, clock, taskContext.wake());
-        this.processingTime = new TimerQueue(cache, slice, Timer.Domain.PROCESSING_TIME, clock, taskContext.wake());
+        this.eventTime = new TimerQueue(backend, slice, Timer.Domain.EVENT_TIME, clock, taskContext.wake());
+        this.processingTime = new TimerQueue(backend, slice, Timer.Domain.PROCESSING_TIME, clock, taskContext.wake());
         if (join != null) {
             join.watchTimers(processingTime::earliestMillis);
         }
@@ -131,13 +132,13 @@ final class RangeTimers implements TimerSchedule {
             if (first.isEmpty() || JoinTimer.of(first.get().timer()).isPresent()) {
                 return false;
             }
-            onFired(cache.key(first.get().key()), first.get());
+            onFired(backend.open(first.get().key()), first.get());
         }
         return true;
     }
 
     /** Whether one of a key's timers may fire before an event that has this watermark and time. */
-    boolean mayHaveDue(CachedKey key, long watermark, long nowMillis) {
+    boolean mayHaveDue(KeyHandle key, long watermark, long nowMillis) {
         return mayHaveEventTimeDue(key, watermark)
                 || (processingTime.earliestMillis() <= nowMillis
                         && processingTime.mayHaveBefore(
@@ -145,7 +146,7 @@ final class RangeTimers implements TimerSchedule {
     }
 
     /** Whether a timer is sure to be the next thing that runs on its key. One in processing time must be due. */
-    boolean isNextOf(CachedKey key, KeyedTimer timer, long watermark) {
+    boolean isNextOf(KeyHandle key, KeyedTimer timer, long watermark) {
         Timer.Domain domain = timer.timer().domain();
         boolean itsDomainIsNext = domain == Timer.Domain.EVENT_TIME
                 ? timer.timer().atMillis() <= watermark
@@ -162,7 +163,7 @@ final class RangeTimers implements TimerSchedule {
     }
 
     /** @param nowMillis timers up to this may be under way already, and none can be held before those */
-    void write(CachedKey key, TimerChanges ofOneCall, long nowMillis) {
+    void write(KeyHandle key, TimerChanges ofOneCall, long nowMillis) {
         if (!ofOneCall.isEmpty()) {
             ofOneCall.forEach((timer, set) ->
                     write(key, timer, set, timer.atMillis() > nowMillis ? ofOneCall.holdOf(timer) : Optional.empty()));
@@ -170,7 +171,7 @@ final class RangeTimers implements TimerSchedule {
     }
 
     /** Takes the timer that was first off the agenda. {@link #deleteFired} must follow before the next commit is sealed. */
-    void onFired(CachedKey key, KeyedTimer timer) {
+    void onFired(KeyHandle key, KeyedTimer timer) {
         int grain = KeyGroups.of(key.hash());
         Timer.Domain domain = timer.timer().domain();
         if (lastFired != null
@@ -197,11 +198,10 @@ final class RangeTimers implements TimerSchedule {
     }
 
     private void addWrites(int grain) {
-        CachedKey holder = cache.key(KeyGroups.keyOf(grain));
-        holder.mark(draft.number(), changes.add(holder, writes), holder.upsertPosition(draft.number()));
+        changes.add(backend.open(KeyGroups.keyOf(grain)), writes);
     }
 
-    void write(CachedKey key, Timer timer, boolean set, Optional<TimerHold> hold) {
+    void write(KeyHandle key, Timer timer, boolean set, Optional<TimerHold> hold) {
         byte[] name = new KeyedTimer(key.bytes(), timer).name();
         int grain = KeyGroups.of(key.hash());
         if (lastFired != null && CellNames.compare(name, lastFired.name()) <= 0) {
@@ -219,7 +219,7 @@ final class RangeTimers implements TimerSchedule {
         }
     }
 
-    private boolean mayHaveEventTimeDue(CachedKey key, long watermark) {
+    private boolean mayHaveEventTimeDue(KeyHandle key, long watermark) {
         return isPending(watermark)
                 && eventTime.mayHaveBefore(key, KeyedTimer.boundAfter(Timer.Domain.EVENT_TIME, watermark));
     }

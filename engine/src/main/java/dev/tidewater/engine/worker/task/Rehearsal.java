@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.state.WriteSet;
 import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.storage.cell.PageQuery;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.LoadedPages;
-import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,18 +56,18 @@ final class UsualMisses {
         }
 
         /** The loads to make before the call starts. None is made twice, so the call starts however small the cache is. */
-        List<PageQuery> takeLoads(RangeCache cache, CachedKey key) {
+        List<PageQuery> takeLoads(StateBackend backend, KeyHandle key) {
             List<PageQuery> loads = new ArrayList<>(foreseen.size() - next);
             while (next < foreseen.size()) {
                 PageQuery query = foreseen.get(next++).withKey(key.bytes());
-                if (!cache.knows(key, LoadedPages.NONE, query)) {
+                if (!backend.knows(key, Loaded.NONE, query)) {
                     loads.add(query);
                 }
             }
             return loads;
         }
 
-        void onMissAnswered(PageQuery query, LoadedPages pages) {
+        void onMissAnswered(PageQuery query, Loaded pages) {
             if (missed.size() < MAX_MISSES && pages.bytes() <= MAX_LOAD_BYTES) {
                 missed.add(query);
             }

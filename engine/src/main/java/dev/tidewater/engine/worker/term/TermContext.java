@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.lsm.LocalSstFiles;
 import dev.tidewater.engine.worker.lsm.SstLoads;
+import dev.tidewater.engine.worker.state.StateMemory;
 
 /** What all the ranges of one term share. */
 public record TermContext(
@@ -19,7 +20,7 @@ public record TermContext(
         Admission admission,
         FeatureGate features,
         RpcEndpoint exchange,
-        CacheBudget memory,
+        StateMemory memory,
         LocalSstFiles localFiles,
         SstLoads runLoads,
         TermCounters counters) {

@@ -9,9 +9,9 @@ import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.LoadedPages;
-import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,7 +45,7 @@ final class KeyGroupTimers {
     /** A hold goes by another clock than timers do, so it is looked at again this often. */
     private static final long HOLD_RECHECK_MILLIS = 1_000;
 
-    private final RangeCache cache;
+    private final StateBackend backend;
     private final byte[] key;
     private final byte[] end;
     private final List<byte[]> near = new ArrayList<>();
@@ -70,8 +70,8 @@ final class KeyGroupTimers {
     /** Up to this time, the first timer that is not shown may be of any size. */
     private OptionalLong admittedMillis = OptionalLong.empty();
 
-    KeyGroupTimers(RangeCache cache, int grain, Timer.Domain domain) {
-        this.cache = cache;
+    KeyGroupTimers(StateBackend backend, int grain, Timer.Domain domain) {
+        this.backend = backend;
         this.key = KeyGroups.keyOf(grain);
         this.horizon = KeyedTimer.boundBefore(domain);
         this.end = CellNames.endOfState(horizon);
@@ -172,12 +172,12 @@ final class KeyGroupTimers {
     /** Moves the horizon on until it has passed so many timers that are not shown yet. Returns false if that needs a {@link #load}. */
     boolean readOn(int timers) {
         while (unshownCount() < timers && unshownBytes + droppedBytes <= MAX_NEAR_BYTES && !isAtEnd()) {
-            CachedKey cached = cache.key(key);
+            KeyHandle cached = backend.open(key);
             PageQuery query = queryOf(READ_BYTES);
-            if (!cache.knows(cached, LoadedPages.NONE, query)) {
+            if (!backend.knows(cached, Loaded.NONE, query)) {
                 return false;
             }
-            cache.answer(cached, LoadedPages.NONE, query, 0).forEach(this::take);
+            backend.answer(cached, Loaded.NONE, query, 0).forEach(this::take);
         }
         return true;
     }
@@ -217,7 +217,7 @@ final class KeyGroupTimers {
     void load(Runnable onLoaded) {
         loading = true;
         int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN;
-        cache.load(cache.key(key), queryOf(bytes), () -> {
+        backend.load(backend.open(key), queryOf(bytes), () -> {
             loading = false;
             onLoaded.run();
         });

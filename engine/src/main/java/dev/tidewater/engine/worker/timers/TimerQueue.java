@@ -6,8 +6,8 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -34,14 +34,14 @@ public final class TimerQueue {
     private int first;
 
     /** @param wake runs when timers that were not in memory have come */
-    public TimerQueue(RangeCache cache, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
+    public TimerQueue(StateBackend backend, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
         if (KeyGroups.nearestBound(slice.from()) != slice.from()
                 || KeyGroups.nearestBound(slice.until()) != slice.until()) {
             throw new IllegalStateException("a range with timers has the slice " + slice + ", which cuts a grain");
         }
         this.firstGrain = KeyGroups.of(slice.from());
         this.grains = IntStream.range(firstGrain, KeyGroups.of(slice.until()))
-                .mapToObj(grain -> new KeyGroupTimers(cache, grain, domain))
+                .mapToObj(grain -> new KeyGroupTimers(backend, grain, domain))
                 .toArray(KeyGroupTimers[]::new);
         this.clock = clock;
         this.wake = wake;
@@ -93,7 +93,7 @@ public final class TimerQueue {
     }
 
     /** Whether a key may have a timer whose name is before a bound. False only if that is known without a load. */
-    public boolean mayHaveBefore(CachedKey key, byte[] bound) {
+    public boolean mayHaveBefore(KeyHandle key, byte[] bound) {
         return grains[KeyGroups.of(key.hash()) - firstGrain].mayHaveBefore(key.bytes(), bound);
     }
 

@@ -9,6 +9,8 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.WorkingSetPart;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,10 +31,10 @@ class FlatKeysTest {
 
     private final CacheBudget memory = new CacheBudget(BUDGET_BYTES);
     private final RangeCache cache = newCache();
-    private final CachedKey key = cache.key(KEY);
+    private final CachedKey key = cache.open(KEY);
     private final StateAccess access = new StateAccess(new StateAccess.Shared(), query -> {
         cache.load(key, query, () -> {});
-        return LoadedPages.NONE;
+        return Loaded.NONE;
     });
     private long commit = 1;
 
@@ -78,7 +80,7 @@ class FlatKeysTest {
     @Test
     void aWriteToAFlatKeyStaysUntilASnapshotHasIt() {
         call(state -> meter(state, 7, "one"));
-        cache.snapshotHolds(commit++);
+        cache.onFlushed(commit++);
         call(state -> meter(state, 7, "two"));
 
         memory.account(4 * BUDGET_BYTES);
@@ -86,7 +88,7 @@ class FlatKeysTest {
         assertThat(key.pageCount()).isPositive();
         assertThat(cache.hasEvictedWrites(key.hash())).isFalse();
 
-        cache.snapshotHolds(commit++);
+        cache.onFlushed(commit++);
         memory.sweep();
         assertThat(key.pageCount()).isZero();
         assertThat(cache.hasEvictedWrites(key.hash())).isTrue();
@@ -109,7 +111,7 @@ class FlatKeysTest {
                 state.state(MAP).get(slot - 40);
                 state.state(MAP).put(slot, "entry " + slot);
             });
-            cache.snapshotHolds(commit++);
+            cache.onFlushed(commit++);
             assertThat(key.flat()).as("at %d", at).isNotNull();
         }
     }
@@ -130,7 +132,7 @@ class FlatKeysTest {
         call(state -> meter(state, 7, "one"));
         RangeCache heir = newCache();
         heir.takeUp(cache, _ -> true);
-        CachedKey taken = heir.key(KEY);
+        CachedKey taken = heir.open(KEY);
 
         access.begin(taken, null, false);
         assertThat(access.state(VALUE).get()).isEqualTo("one");

@@ -12,6 +12,9 @@ import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.WorkingSetPart;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -84,7 +87,7 @@ class PagesOnTheWayTest {
             missesOfStep(step);
             churn(KEYS / 10);
             for (int index = 0; index < KEYS; index += 5) {
-                CachedKey key = cache.key(Codecs.STRING.encode("k" + index));
+                CachedKey key = cache.open(Codecs.STRING.encode("k" + index));
                 access.begin(key, null, false);
                 access.state(new ValueSpec<>(index % 2 == 0 ? "before" : "past", Codecs.LONG))
                         .set(1L);
@@ -132,7 +135,7 @@ class PagesOnTheWayTest {
         }
         WriteSet unflushed = new WriteSet();
         unflushed.put(CellNames.startOf("value"), new byte[1_600 * KEYS]);
-        cache.apply(cache.key(new byte[1]), unflushed, ++commit);
+        cache.apply(cache.open(new byte[1]), unflushed, ++commit);
         flushes = false;
 
         for (int round = 0; round < 10; round++) {
@@ -166,21 +169,21 @@ class PagesOnTheWayTest {
     }
 
     private void call(int index, Consumer<MapState<Long, String>> function) {
-        CachedKey key = cache.key(Codecs.STRING.encode("k" + index));
+        CachedKey key = cache.open(Codecs.STRING.encode("k" + index));
         access.begin(key, null, false);
         function.accept(access.state(MAP));
         cache.apply(key, access.writes(), ++commit);
         prefetches.add(key, access.prefetches());
         if (flushes) {
-            cache.snapshotHolds(commit);
+            cache.onFlushed(commit);
         }
         memory.sweep();
     }
 
-    private LoadedPages await(PageQuery query) {
+    private Loaded await(PageQuery query) {
         misses++;
-        List<LoadedPages> loaded = new ArrayList<>();
-        cache.load(cache.key(query.key()), query, false, loaded::add);
+        List<Loaded> loaded = new ArrayList<>();
+        cache.load(cache.open(query.key()), query, false, loaded::add);
         return loaded.getFirst();
     }
 

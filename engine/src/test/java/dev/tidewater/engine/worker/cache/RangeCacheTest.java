@@ -15,6 +15,9 @@ import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.wire.ByteWriter;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.WorkingSetPart;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -184,7 +187,7 @@ class RangeCacheTest {
         call(0, state -> set(state, "old"));
         List<Page> old = cache.answer(
                 keyOf(0),
-                LoadedPages.NONE,
+                Loaded.NONE,
                 new PageQuery(new byte[] {0}, CellNames.startOf("value"), CellNames.LAST, 100),
                 0);
         PackedKey copy = PackedKey.of(new byte[] {0}, old);
@@ -222,11 +225,11 @@ class RangeCacheTest {
             call(key, state -> set(state, "x".repeat(2_000) + state.state(VALUE).get()));
         }
         assertThat(memory.pressure()).isGreaterThan(2);
-        assertThat(cache.knows(keyOf(0), LoadedPages.NONE, query)).isTrue();
+        assertThat(cache.knows(keyOf(0), Loaded.NONE, query)).isTrue();
 
         pins.release();
         memory.sweep();
-        assertThat(cache.knows(keyOf(0), LoadedPages.NONE, query)).isFalse();
+        assertThat(cache.knows(keyOf(0), Loaded.NONE, query)).isFalse();
     }
 
     @Test
@@ -241,7 +244,7 @@ class RangeCacheTest {
             });
             if (event % 20 == 0) {
                 cache.load(keyOf(0), entryQuery(0, random.nextInt(50_000)), () -> {});
-                cache.snapshotHolds(commit++);
+                cache.onFlushed(commit++);
             }
             while (answers.size() > 3) {
                 answers.removeFirst().run();
@@ -340,11 +343,11 @@ class RangeCacheTest {
         call(0, state -> List.of(state.state(MAP).get(100L), state.state(MAP).get(400L)));
 
         RangeCache next = moveTo(new CacheBudget(1 << 20));
-        CachedKey moved = next.key(new byte[] {0});
+        CachedKey moved = next.open(new byte[] {0});
         for (long at : new long[] {100, 400}) {
-            assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, at))).isTrue();
+            assertThat(next.knows(moved, Loaded.NONE, entryQuery(0, at))).isTrue();
         }
-        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 250))).isFalse();
+        assertThat(next.knows(moved, Loaded.NONE, entryQuery(0, 250))).isFalse();
     }
 
     @ParameterizedTest
@@ -381,10 +384,10 @@ class RangeCacheTest {
 
         RangeCache next = moveTo(new CacheBudget(1 << 20));
 
-        CachedKey moved = next.key(new byte[] {0});
-        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 60))).isTrue();
-        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 59))).isFalse();
-        assertThat(next.knows(moved, LoadedPages.NONE, entryQuery(0, 1))).isFalse();
+        CachedKey moved = next.open(new byte[] {0});
+        assertThat(next.knows(moved, Loaded.NONE, entryQuery(0, 60))).isTrue();
+        assertThat(next.knows(moved, Loaded.NONE, entryQuery(0, 59))).isFalse();
+        assertThat(next.knows(moved, Loaded.NONE, entryQuery(0, 1))).isFalse();
     }
 
     @Test
@@ -505,8 +508,8 @@ class RangeCacheTest {
     }
 
     /** Does what the loop would while a call is parked: other loads end in any order, and memory is swept. */
-    private LoadedPages await(PageQuery query) {
-        List<LoadedPages> loaded = new ArrayList<>();
+    private Loaded await(PageQuery query) {
+        List<Loaded> loaded = new ArrayList<>();
         cache.load(running, query, false, loaded::add);
         while (loaded.isEmpty()) {
             answers.remove(random.nextInt(answers.size())).run();
@@ -566,11 +569,11 @@ class RangeCacheTest {
 
     private void takeSnapshot() {
         snapshot = current.stream().map(cells -> new TreeMap<>(cells)).toList();
-        cache.snapshotHolds(commit++);
+        cache.onFlushed(commit++);
     }
 
     private CachedKey keyOf(int index) {
-        return cache.key(new byte[] {(byte) index});
+        return cache.open(new byte[] {(byte) index});
     }
 
     private static List<TreeMap<byte[], byte[]>> emptyKeys() {

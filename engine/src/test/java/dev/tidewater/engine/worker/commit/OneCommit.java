@@ -64,21 +64,18 @@ final class OneCommit {
     CachedKey newKey(String name) {
         byte[] bytes = Codecs.STRING.encode(name);
         cache.inherit(PackedKey.of(bytes, List.of(new Page(CellNames.FIRST, CellNames.LAST, new byte[0]))));
-        return cache.key(bytes);
+        return cache.open(bytes);
     }
 
     CachedKey unloadedKey(String name) {
-        return cache.key(Codecs.STRING.encode(name));
+        return cache.open(Codecs.STRING.encode(name));
     }
 
     /** Runs an event, and takes its writes and outputs into the commit. */
     void accept(CachedKey key, Consumer<Context> action) {
-        assertThat(run(key, draft.mayPutOffEncoding(key), action)).isEqualTo(Outcome.DONE);
-        int group = changes.add(key, call.writes());
-        key.mark(
-                draft.number(),
-                group,
-                draft.addOutputs(key.bytes(), call.emitted(), key.upsertPosition(draft.number())));
+        assertThat(run(key, changes.mayPutOffEncoding(key), action)).isEqualTo(Outcome.DONE);
+        changes.add(key, call.writes());
+        changes.addOutputs(key, call.emitted());
     }
 
     /** Runs an event and takes nothing from it. */

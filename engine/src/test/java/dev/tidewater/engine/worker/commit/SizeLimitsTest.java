@@ -102,7 +102,7 @@ class SizeLimitsTest {
         Consumer<Context> write = context -> context.state(value).set(new byte[MAX_VALUE_BYTES]);
         CachedKey first = commit.newKey("first");
         commit.accept(first, write);
-        while (commit.draft.mayPutOffEncoding(first)) {
+        while (commit.changes.mayPutOffEncoding(first)) {
             // Held state is the part of a commit that its size does not show until it is sealed.
             CachedKey key = commit.newKey("k" + commit.draft.bytes());
             commit.accept(key, context -> context.state(value).set(new byte[1]));

@@ -36,8 +36,8 @@ import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstVerifier;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.ByteWriter;
-import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
+import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.term.TermContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -369,7 +369,7 @@ class SstCopyTest implements Tasks, Network {
                 Checkpoint.empty(new Epoch(100), range, 0).withLineage(layers, List.of()),
                 admission,
                 termContext.localFiles());
-        RangeCache cache = new RangeCache(termContext.memory(), (_, _, _, _) -> {});
+        StateBackend cache = termContext.memory().newBackend((_, _, _, _) -> {});
         WorkingSetCopy copy =
                 new WorkingSetCopy(migration, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
         return new SstCopy(migration, sources, lineage, new WorkingSetRestore(migration, lineage, cache, copy));

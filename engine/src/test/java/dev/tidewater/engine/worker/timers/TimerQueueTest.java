@@ -13,8 +13,8 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.worker.cache.CacheBudget;
-import dev.tidewater.engine.worker.cache.LoadedPages;
 import dev.tidewater.engine.worker.cache.RangeCache;
+import dev.tidewater.engine.worker.state.Loaded;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,8 +115,8 @@ class TimerQueueTest {
     }
 
     private List<Page> answer(RangeCache old, PageQuery query) {
-        old.load(old.key(query.key()), query, () -> {});
-        List<Page> pages = old.answer(old.key(query.key()), LoadedPages.NONE, query, 0);
+        old.load(old.open(query.key()), query, () -> {});
+        List<Page> pages = old.answer(old.open(query.key()), Loaded.NONE, query, 0);
         bytesByRound.add(
                 bytesByRound.removeLast() + PackedKey.of(query.key(), pages).pages().length);
         return pages;

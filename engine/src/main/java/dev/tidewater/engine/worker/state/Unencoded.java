@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.CopyingCodec;
@@ -66,23 +66,23 @@ public final class Unencoded<T> {
         return encoded;
     }
 
-    /** Reads the value's header, for {@link KeyTable#warm}. */
-    int touch() {
+    /** Reads the value's header, for {@link StateBackend#warm}. */
+    public int touch() {
         return value instanceof byte[] ? 1 : 0;
     }
 
     /** A state's name is always the same array. */
     @SuppressWarnings("ReferenceEquality")
-    boolean isOf(byte[] stateName) {
+    public boolean isOf(byte[] stateName) {
         return name == stateName;
     }
 
     @SuppressWarnings("unchecked") // The same codec has the same type.
-    <U> U read(Codec<U> reader) {
+    public <U> U read(Codec<U> reader) {
         if (reader.equals(codec)) {
             return (U) codec.copy(value);
         }
         byte[] bytes = encode();
-        return StateAccess.decode(reader, bytes, 0, bytes.length);
+        return StoredBytes.decode(reader, bytes, 0, bytes.length);
     }
 }

@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -18,5 +18,15 @@ public interface PageSource {
     /** Whether it can tell at once that a load would not find a map entry. */
     default boolean isSurelyAbsent(byte[] key, byte[] name) {
         return false;
+    }
+
+    /** Whether the key with a hash can be read from this worker's disk, so that a prefetch is cheap. */
+    default boolean isAtHand(int hash) {
+        return true;
+    }
+
+    /** Says whether there is time for one more prefetch now, and counts it. */
+    default boolean takePrefetchTurn() {
+        return true;
     }
 }

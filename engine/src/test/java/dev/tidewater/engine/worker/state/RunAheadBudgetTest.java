@@ -1,14 +1,16 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.worker.cache.RunAheadBudget.Share;
+import dev.tidewater.engine.worker.cache.CacheBudget;
+import dev.tidewater.engine.worker.state.RunAheadBudget.Share;
 import org.junit.jupiter.api.Test;
 
 class RunAheadBudgetTest {
     private static final int CACHE_BYTES = 40_000;
     private static final int CALL_BYTES = 1_000;
-    private static final CachedKey KEY = new CachedKey(new byte[8], 0);
+    private static final KeyHandle KEY =
+            new CacheBudget(1).newBackend((_, _, _, _) -> {}).open(new byte[8]);
 
     private final RunAheadBudget budget = new CacheBudget(CACHE_BYTES).runAhead();
 

@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

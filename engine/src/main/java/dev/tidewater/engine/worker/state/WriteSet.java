@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -24,8 +24,11 @@ public final class WriteSet {
     private int version;
 
     /** One more write, to a name that is not among the others. */
-    @Nullable
-    Unencoded<?> unencoded;
+    private @Nullable Unencoded<?> unencoded;
+
+    public @Nullable Unencoded<?> unencoded() {
+        return unencoded;
+    }
 
     public boolean isEmpty() {
         return names.isEmpty() && unencoded == null && deletions.isEmpty();
@@ -41,27 +44,29 @@ public final class WriteSet {
      *
      * @return the most bytes that it will take, or -1 if it was not left
      */
-    public int leaveWith(CachedKey key) {
+    public int leaveWith(KeyHandle key) {
         if (unencoded == null || !names.isEmpty() || !deletions.isEmpty()) {
             return -1;
         }
-        if (key.held == null) {
-            key.held = unencoded;
-        } else if (!key.held.replaceWith(unencoded)) {
+        Unencoded<?> held = key.held();
+        if (held == null) {
+            key.hold(unencoded);
+        } else if (!held.replaceWith(unencoded)) {
             return -1;
         }
         return unencoded.mostBytes();
     }
 
     /** Makes ordinary writes of the unencoded one, and of the older one that the key holds unless that is replaced. */
-    public void encodeAllOf(CachedKey key) {
+    public void encodeAllOf(KeyHandle key) {
         if (unencoded != null) {
             put(unencoded.name(), unencoded.encode());
         }
-        if (key.held != null && find(key.held.name()) < 0) {
-            put(key.held.name(), key.held.encode());
+        Unencoded<?> held = key.held();
+        if (held != null && find(held.name()) < 0) {
+            put(held.name(), held.encode());
         }
-        key.held = null;
+        key.hold(null);
     }
 
     /** Encodes the writes as cells, with their deletions. */
@@ -74,7 +79,7 @@ public final class WriteSet {
         }
     }
 
-    void writeTo(CellWriter cells, int index) {
+    public void writeTo(CellWriter cells, int index) {
         byte[] name = names.get(index);
         byte[] value = values.get(index);
         cells.add(name, name.length, value == null ? name : value, 0, value == null ? -1 : value.length);
@@ -109,7 +114,7 @@ public final class WriteSet {
     }
 
     /** Takes back the writes between two names. */
-    void forget(byte[] from, byte[] until) {
+    public void forget(byte[] from, byte[] until) {
         int first = ceiling(from);
         int end = ceiling(until);
         names.subList(first, end).clear();
@@ -118,45 +123,43 @@ public final class WriteSet {
     }
 
     /** Changes with every write to a cell that a scan can see. */
-    int version() {
+    public int version() {
         return version;
     }
 
-    List<Stretch> deletedRanges() {
+    public List<Stretch> deletedRanges() {
         return deletions.isEmpty() ? List.of() : deletions.union();
     }
 
-    @Nullable
-    Stretch deletionCovering(byte[] name) {
+    public @Nullable Stretch deletionCovering(byte[] name) {
         return deletions.isEmpty() ? null : deletions.covering(name);
     }
 
-    @Nullable
-    Stretch deletionBefore(byte[] name) {
+    public @Nullable Stretch deletionBefore(byte[] name) {
         return deletions.before(name);
     }
 
     /** Where the next deleted range after a name starts, unless a bound comes first. */
-    byte[] nextDeletionOr(byte[] name, byte[] bound) {
+    public byte[] nextDeletionOr(byte[] name, byte[] bound) {
         Stretch next = deletions.isEmpty() ? null : deletions.after(name);
         return next == null ? bound : CellNames.earlier(next.from(), bound);
     }
 
-    int size() {
+    public int size() {
         return names.size();
     }
 
-    byte[] name(int index) {
+    public byte[] name(int index) {
         return names.get(index);
     }
 
     /** Null for a deletion. */
-    byte @Nullable [] value(int index) {
+    public byte @Nullable [] value(int index) {
         return values.get(index);
     }
 
     /** As {@link Collections#binarySearch}. */
-    int find(byte[] name) {
+    public int find(byte[] name) {
         if (names.isEmpty() || CellNames.compare(name, names.getLast()) > 0) {
             return -1 - names.size();
         }
@@ -167,13 +170,13 @@ public final class WriteSet {
     }
 
     /** The index of the first write that is not before a name. */
-    int ceiling(byte[] name) {
+    public int ceiling(byte[] name) {
         int index = find(name);
         return index >= 0 ? index : -1 - index;
     }
 
     /** Returns false if the value has to be encoded and put. */
-    <T> boolean putUnencoded(byte[] name, Codec<T> codec, T value) {
+    public <T> boolean putUnencoded(byte[] name, Codec<T> codec, T value) {
         boolean free = unencoded == null ? find(name) < 0 : unencoded.isOf(name);
         Unencoded<T> copy = free ? Unencoded.of(name, codec, value) : null;
         if (copy != null) {

@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 /** Bounds what a worker's ranges hold for calls that have started before their turn. */
 public final class RunAheadBudget {
@@ -14,7 +14,7 @@ public final class RunAheadBudget {
     private long bytes;
     private long keyBytes;
 
-    RunAheadBudget(long maxBytes) {
+    public RunAheadBudget(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
@@ -41,11 +41,11 @@ public final class RunAheadBudget {
          * A key stays in the cache while it has a call, even one that has not started, and no flush frees it. Keys are counted
          * apart, or those that wait would leave no room for any to start.
          */
-        public void retain(CachedKey key) {
+        public void retain(KeyHandle key) {
             addKeyBytes(key.footprint());
         }
 
-        public void release(CachedKey key) {
+        public void release(KeyHandle key) {
             addKeyBytes(-key.footprint());
         }
 

@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 /**
  * What to copy out of a key's cached pages. Of a large map the cache has only excerpts, which are mostly read-ahead for hours to

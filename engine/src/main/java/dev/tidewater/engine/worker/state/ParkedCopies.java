@@ -1,4 +1,4 @@
-package dev.tidewater.engine.worker.cache;
+package dev.tidewater.engine.worker.state;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -24,7 +24,7 @@ public final class ParkedCopies {
 
     private long bytes;
 
-    ParkedCopies(long maxBytes) {
+    public ParkedCopies(long maxBytes) {
         this.maxBytes = maxBytes;
     }
 
