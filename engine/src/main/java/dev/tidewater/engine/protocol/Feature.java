@@ -29,6 +29,12 @@ public enum Feature {
     SOURCE_MARKS(2),
 
     /**
+     * Every window holds the records that were late for it, and a table's changes carry marks. An older build would merge a held record
+     * twice, and take a marked change for an event or an erasure.
+     */
+    LATE_TURNS(3),
+
+    /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.
      */

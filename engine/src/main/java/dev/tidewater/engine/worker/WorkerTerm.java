@@ -178,6 +178,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 first.trust().orElse(Trust.USUAL),
                 layout,
                 ports.loop(),
+                termContext.memory(),
                 clock,
                 broadcasts,
                 InputOrder.of(ports, topics, job, layout.instance(), this::wake),

@@ -26,9 +26,10 @@ import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
-import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.state.CallState;
+import dev.tidewater.engine.worker.state.StateMemory;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -72,6 +73,7 @@ public final class Stages {
             Trust trust,
             JobTopology layout,
             Loop loop,
+            StateMemory memory,
             JobClock clock,
             BroadcastCopies broadcasts,
             InputOrder order,
@@ -90,11 +92,11 @@ public final class Stages {
         this.joins = new Joins(job, layout, order.clock(), clock);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
-            StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, Coroutine::plain));
+            CallState.Factory states = memory.newCalls();
+            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, loop::coroutine)));
         }
     }
 

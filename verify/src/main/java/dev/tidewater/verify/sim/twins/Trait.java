@@ -47,10 +47,6 @@ public enum Trait {
                     case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
                     case JOIN_WITH_HELD_CHANGES -> "KN1a";
 
-                    case LATE_RATES_AFTER_A_GROWTH -> "TW6";
-                    case LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE -> "KN12";
-                    case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION -> "KN12";
-
                     case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
 
                     case TIMERS_IN_PROCESSING_TIME -> "RP7";
