@@ -32,11 +32,14 @@ These were weighed against the code or in `verify/model/cuts.pml`, and not built
 | Read the new source at once, and raise its watermarks afterwards. | `steppingAtMost` and the question about a leap measure from the watermark before, so they would still depend on timing. |
 | Take any reader's watermark for an old partition's. | An added source's may only be the floor from its own home. That would make another home's sound events late. |
 
+Two things were built first and then replaced, since a second reader showed that the job could know better. At 39b731900 only the leader polled, so its death just before a growth lost the cut.
+And a partition's own watermark came only from readers that had risen above their floors, so after a second growth a late event could count. An added source now keeps that watermark beside its own.
+
 ## What it costs
-The leader asks for the ends of each input with event time ten times a second, through the poller that writes ticks. It logs nothing until a topic grows.
+Each controller asks for the ends of each input with event time ten times a second, through the poller that writes ticks. Nothing is logged until a topic grows.
 A range that is behind reads one batch of each source again at the cut. A new source waits for the cut, which is before the ends that its gate waits for anyway.
+Until its partition has passed the floor, it works out two watermarks for each record. None of this was measured.
 
 ## What remains
 - A range that keeps up may have gone by records from after the last poll, up to about 100 ms of them. One that is behind has not.
-- There is no cut if no controller led just before the growth, if that one died before it had logged the cut, or if the job starts from a savepoint from before the growth.
-- From the second growth on, a partition's own watermark is known only from readers that have risen above their floors. If the furthest has not, a late event may count.
+- There is no cut if no controller that ran just before the growth lives to lead afterwards, or if the job starts from a savepoint from before the growth.

@@ -38,6 +38,7 @@ byte closing, floor = UNSET, committedFloor = UNSET;
 // How far the home partition must have come before the gate lets the second one through.
 #define isCleared(p) ((p) == 0 || offset[0] == length[0])
 #define hasFloor (counted[0] && counted[1])
+#define hasNews (denied[0] != length[0] || denied[1] != length[1])
 #define mayPass(p) (offset[p] < cut[p] || !has(pauseAtCut) || (has(noBarrier) -> counted[p] : hasFloor))
 
 inline count(p) {
@@ -72,7 +73,7 @@ end:
 active proctype leader() {
 end:
     do
-    :: d_step { !isAsking && !hasSeen && (has(denyAfterEnds) || !grown) && faults > 0 -> isAsking = true; asked[0] = UNSET }
+    :: d_step { !isAsking && !hasSeen && (has(denyAfterEnds) || !grown) && hasNews -> isAsking = true; asked[0] = UNSET }
     :: d_step { isAsking && asked[0] == UNSET -> asked[0] = length[0]; asked[1] = length[1] }
     :: d_step { isAsking && asked[0] != UNSET && (!grown || !has(denyAfterEnds)) ->
         isAsking = false;

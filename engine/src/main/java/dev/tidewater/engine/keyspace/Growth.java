@@ -26,7 +26,7 @@ public record Growth(
     /**
      * The offset from which the new number counts, for the keys of one partition from a hash up to that of the next start.
      *
-     * @param watermark that of the partition's own records before the offset, if the growth has a cut and some range had learnt it
+     * @param watermark that of the partition's own records before the offset, if the growth has a cut
      */
     public record Start(
             @Field(1) int partition,

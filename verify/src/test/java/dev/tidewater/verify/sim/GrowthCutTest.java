@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,21 @@ class GrowthCutTest {
             sendTo(0, "500");
             growTo(2);
             restart(cluster.controllers());
+            sendAroundTheCut();
+            startWorkers();
+
+            assertCounted(500L, 600L, 900L);
+        }
+
+        @Test
+        void aStandbyKnowsItIfTheLeaderDiesJustBefore() {
+            startOneWorker();
+            stopWorkers();
+            sendTo(0, "500");
+            Address leader = operator.status().orElseThrow().controller();
+            cluster.machineAt(leader).orElseThrow().losePower();
+            growTo(2);
+            cluster.controllers().forEach(cluster::boot);
             sendAroundTheCut();
             startWorkers();
 
@@ -200,6 +217,29 @@ class GrowthCutTest {
             assertCounted(10L, 500L, 600L, 700L, 900L);
         }
 
+        /** Home 0 is the only reader of partition 2, and began there at 499. The second growth brings it keys of home 1. */
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void aPartitionThatIsBehindItsReadersFloorStillHasItsOwnWatermark(boolean restarts) {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            sendTo(0, "500");
+            sendTo(1, "100");
+            growTo(4);
+            sendTo(2, "300");
+            if (restarts) {
+                restart(cluster.workers());
+                pass(30);
+            }
+            growTo(5);
+            order(new Remedy.FollowInput("", List.of()));
+            String ofHomeOne = firstKey(key -> scenario.partitionOf(key, 2) == 1 && scenario.partitionOf(key, 5) == 2);
+            send(ofHomeOne, "200");
+            send(ofHomeOne, "400");
+
+            assertCounted(100L, 400L, 500L);
+        }
+
         @Test
         void whatOneHomeBroughtToAPartitionMakesNoEventOfAnotherLate() {
             cluster.kafka().grow(INPUT, 2);
@@ -209,11 +249,7 @@ class GrowthCutTest {
             growTo(3);
             growTo(4);
             order(new Remedy.FollowInput("", List.of()));
-            String returned = IntStream.range(0, 100)
-                    .mapToObj(number -> "k" + number)
-                    .filter(key -> scenario.partitionOf(key, 4) == 0 && scenario.partitionOf(key, 3) != 0)
-                    .findFirst()
-                    .orElseThrow();
+            String returned = firstKey(key -> scenario.partitionOf(key, 4) == 0 && scenario.partitionOf(key, 3) != 0);
             send(returned, "200");
 
             assertCounted(100L, 200L, 500L);
@@ -273,6 +309,14 @@ class GrowthCutTest {
         void sendTo(int partition, int partitions, String event) {
             send(keyIn(partition, partitions), event);
             pass(2);
+        }
+
+        String firstKey(Predicate<String> isWanted) {
+            return IntStream.range(0, 100)
+                    .mapToObj(number -> "k" + number)
+                    .filter(isWanted)
+                    .findFirst()
+                    .orElseThrow();
         }
 
         void growTo(int partitions) {

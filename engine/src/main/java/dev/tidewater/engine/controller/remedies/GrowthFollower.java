@@ -322,8 +322,9 @@ public final class GrowthFollower {
                                     ids,
                                     history,
                                     firstBeyond(growths, growths.get(i).partitions()))
-                            : GrowthStarts.after(
-                                    closings, ids, growths.get(i).cut().isPresent());
+                            : growths.get(i).cut().isPresent()
+                                    ? GrowthStarts.withWatermarksAfter(closings, ids)
+                                    : GrowthStarts.after(closings, ids);
                     started.set(i, growths.get(i).startingAt(starts));
                 }
             }

@@ -26,15 +26,37 @@ import java.util.function.BiPredicate;
 final class GrowthStarts {
     private GrowthStarts() {}
 
-    /**
-     * @param closings of the last epochs from before the growth, which hold each key of the stage once
-     * @param hasCut whether the starts are to have their partitions' watermarks
-     */
-    static List<Growth.Start> after(List<Checkpoint> closings, PartitionIds ids, boolean hasCut) {
-        List<Growth.Start> starts = new ArrayList<>();
-        segmentsOf(closings, ids, (_, _) -> true, new TreeMap<>())
-                .forEach((partition, segments) -> addFurthest(partition, segments, hasCut, starts));
-        return starts;
+    /** @param closings of the last epochs from before the growth, which hold each key of the stage once */
+    static List<Growth.Start> after(List<Checkpoint> closings, PartitionIds ids) {
+        return furthest(closings, ids, (_, _) -> true, new TreeMap<>());
+    }
+
+    /** The same, each with the watermark that its partition's own records give there. */
+    static List<Growth.Start> withWatermarksAfter(List<Checkpoint> closings, PartitionIds ids) {
+        Map<Integer, List<SourceFloor.Point>> points = new TreeMap<>();
+        for (Checkpoint closing : closings) {
+            closing.sources(ids.indexOf(closing.range().partition()))
+                    .forEach(source -> points.computeIfAbsent(source.partition(), _ -> new ArrayList<>())
+                            .addAll(pointsOf(closing.in(source), source)));
+        }
+        return after(closings, ids).stream()
+                .map(start -> new Growth.Start(
+                        start.partition(),
+                        start.fromHash(),
+                        start.offset(),
+                        Optional.of(SourceFloor.Point.highestAt(
+                                start.offset(), points.getOrDefault(start.partition(), List.of())))))
+                .toList();
+    }
+
+    /** What an added source has from its range says nothing of its partition, and must make no event of another range late. */
+    private static List<SourceFloor.Point> pointsOf(Checkpoint part, Source source) {
+        if (source.generation() > 0) {
+            return part.source().floor().map(SourceFloor::ofPartition).orElse(List.of());
+        }
+        return part.segments().stream()
+                .map(segment -> new SourceFloor.Point(segment.offset(), segment.watermark()))
+                .toList();
     }
 
     /**
@@ -55,13 +77,10 @@ final class GrowthStarts {
                                                 Keys.HASH_LIMIT)),
                                 start.offset(),
                                 0)));
-        List<Growth.Start> starts = new ArrayList<>();
-        segmentsOf(closings, ids, history::takesStrays, floors)
-                .forEach((partition, segments) -> addFurthest(partition, segments, false, starts));
-        return starts;
+        return furthest(closings, ids, history::takesStrays, floors);
     }
 
-    private static Map<Integer, List<SlicePosition>> segmentsOf(
+    private static List<Growth.Start> furthest(
             List<Checkpoint> closings,
             PartitionIds ids,
             BiPredicate<Integer, Source> counts,
@@ -72,46 +91,29 @@ final class GrowthStarts {
                     .filter(source -> counts.test(home, source))
                     .forEach(source -> byPartition
                             .computeIfAbsent(source.partition(), _ -> new ArrayList<>())
-                            .addAll(withOwnWatermarks(closing.in(source), source)));
+                            .addAll(closing.in(source).segments()));
         }
-        return byPartition;
+        List<Growth.Start> starts = new ArrayList<>();
+        byPartition.forEach((partition, segments) -> addFurthest(partition, segments, starts));
+        return starts;
     }
 
-    /** What an added source has from its range says nothing of its partition, and must make no event of another range late. */
-    private static List<SlicePosition> withOwnWatermarks(Checkpoint part, Source source) {
-        long inherited = source.generation() == 0
-                ? Long.MIN_VALUE
-                : part.source().floor().map(SourceFloor::millis).orElse(Long.MAX_VALUE);
-        return part.segments().stream()
-                .map(segment -> segment.watermark() > inherited
-                        ? segment
-                        : new SlicePosition(segment.slice(), segment.offset(), Long.MIN_VALUE))
-                .toList();
-    }
-
-    private static void addFurthest(
-            int partition, List<SlicePosition> segments, boolean withWatermarks, List<Growth.Start> starts) {
-        long offsetBefore = -1;
-        Optional<Long> watermarkBefore = Optional.empty();
+    private static void addFurthest(int partition, List<SlicePosition> segments, List<Growth.Start> starts) {
+        long before = -1;
         for (int hash : segments.stream()
                 .mapToInt(segment -> segment.slice().from())
                 .distinct()
                 .sorted()
                 .toArray()) {
-            List<SlicePosition> readers = segments.stream()
+            long furthest = segments.stream()
                     .filter(segment -> segment.slice().contains(hash))
-                    .toList();
-            long offset =
-                    readers.stream().mapToLong(SlicePosition::offset).max().orElseThrow();
-            Optional<Long> watermark = readers.stream()
-                    .map(SlicePosition::watermark)
-                    .filter(millis -> withWatermarks && millis != Long.MIN_VALUE)
-                    .max(Long::compare);
-            if (offset != offsetBefore || !watermark.equals(watermarkBefore)) {
-                starts.add(new Growth.Start(partition, hash, offset, watermark));
+                    .mapToLong(SlicePosition::offset)
+                    .max()
+                    .orElseThrow();
+            if (furthest != before) {
+                starts.add(new Growth.Start(partition, hash, furthest));
             }
-            offsetBefore = offset;
-            watermarkBefore = watermark;
+            before = furthest;
         }
     }
 }

@@ -57,10 +57,6 @@ final class TickClock {
         own = null;
     }
 
-    boolean isLeading() {
-        return own != null;
-    }
-
     /** Empty for a standby that has not heard a leader lately. */
     Optional<Reading> read() {
         if (own != null) {

@@ -26,8 +26,8 @@ import java.util.TreeMap;
 /**
  * Confirms the ends of a job's inputs once in each {@link Tick#INTERVAL}. It lasts as long as its controller, through every change of leader.
  *
- * <p>If the job has a join or a broadcast table, every controller polls the keyed inputs, then the tables, and writes a tick. Otherwise only the
- * leader polls, and only the inputs with event time, for the {@linkplain #lastBeforeGrowth cut of a growth}.
+ * <p>If the job has a join or a broadcast table, every controller polls the keyed inputs, then the tables, and writes a tick. Otherwise it polls
+ * only the inputs with event time, for the {@linkplain #lastBeforeGrowth cut of a growth}. A standby may lead by the time that is logged.
  */
 public final class Ticker {
     /** An election in Kafka takes less. */
@@ -108,12 +108,14 @@ public final class Ticker {
     }
 
     private void tick() {
-        isRunning = hasLevel && !inputs.isEmpty() && (writesTicks || clock.isLeading());
+        isRunning = hasLevel && !inputs.isEmpty();
         if (!isRunning) {
             return;
         }
         long dueNanos = ports.loop().nanos() + Tick.INTERVAL.toNanos();
-        clock.askLeader();
+        if (writesTicks) {
+            clock.askLeader();
+        }
         Optional<TickClock.Reading> asked = clock.read();
         // In the other order a change could fall behind the cut, and the record that followed it still before the
         // inputs' ends.

@@ -43,16 +43,19 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
         NavigableMap<Integer, Long> own =
                 starts.subMap(Objects.requireNonNull(starts.floorKey(slice.from())), true, slice.until(), false);
         List<SlicePosition> segments = new ArrayList<>();
+        List<SourceFloor.Point> points = new ArrayList<>();
         own.forEach((from, offset) -> {
             Slice part = new Slice(from, Objects.requireNonNullElse(own.higherKey(from), slice.until()));
-            long watermark = Math.max(ofRange, growth.watermarkAt(source.partition(), from));
+            long ofPartition = growth.watermarkAt(source.partition(), from);
+            long watermark = Math.max(ofRange, ofPartition);
+            points.add(new SourceFloor.Point(offset, ofPartition));
             segments.add(new SlicePosition(part.intersect(slice), offset, watermark));
         });
         // The records that it will take were sent after the topic grew, and so after any time that the range knows of.
         return new AddedSource(
                 source,
                 SourcePosition.at(segments)
-                        .withFloor(growth.cut().map(_ -> new SourceFloor(ofRange, Optional.empty())))
+                        .withFloor(growth.cut().map(_ -> new SourceFloor(Optional.empty(), points)))
                         .withUnreadSince(closing.source().unreadSinceMillis()));
     }
 

@@ -244,7 +244,7 @@ public record SourcePosition(
                 loadEnd,
                 pendingTombstones,
                 confirmation,
-                floor.map(it -> it.changedBy(change)));
+                floor.map(it -> it.changedBy(LongUnaryOperator.identity(), change)));
     }
 
     /** A slice in order, cut at the bounds of these. */
@@ -262,7 +262,7 @@ public record SourcePosition(
                         new SlicePosition(segment.slice(), change.applyAsLong(segment.offset()), segment.watermark()))
                 .toList();
         return at(moved)
-                .withFloor(floor)
+                .withFloor(floor.map(it -> it.changedBy(change, LongUnaryOperator.identity())))
                 .loadingUntil(loadEnd)
                 .withPendingTombstones(pendingTombstones)
                 .stoppingBefore(futureRecords.stream())

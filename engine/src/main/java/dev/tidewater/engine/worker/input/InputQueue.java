@@ -16,6 +16,7 @@ import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.storage.checkpoint.SourceFloor;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.util.ArrayDeque;
@@ -47,6 +48,9 @@ public final class InputQueue implements RangeInput {
 
         /** Where the next read begins. */
         final long untilOffset;
+
+        /** The partition's own watermark before each, or null if it is the one in {@link #before}. */
+        Watermark @Nullable [] ofPartition;
 
         int taken;
         int seen;
@@ -112,6 +116,10 @@ public final class InputQueue implements RangeInput {
     private long checkedVisit;
 
     private Watermark readWatermark = Watermark.NONE;
+
+    /** What that would be without the {@link SourceFloor}. It is null once they are equal, or if there is no floor. */
+    private @Nullable Watermark readOfPartition;
+
     private long idleWatermark = WatermarkRule.NONE;
     private long endOffset = UNSEEN;
     private long offeredNanos;
@@ -178,6 +186,11 @@ public final class InputQueue implements RangeInput {
         appendTimes = new AppendTimes(checkpoint);
         checkedVisit = 0;
         readWatermark = Watermark.of(checkpoint.watermark());
+        readOfPartition = checkpoint
+                .source()
+                .floor()
+                .map(floor -> Watermark.of(SourceFloor.Point.highestAt(readOffset, floor.ofPartition())))
+                .orElse(null);
         nextRecordBytes = 0;
         problem = Optional.empty();
         retryAtNanos = Long.MIN_VALUE;
@@ -323,6 +336,13 @@ public final class InputQueue implements RangeInput {
     public Watermark lazyWatermark() {
         Share head = shares.peekFirst();
         return head == null || head.before == null ? readWatermark : head.before[head.taken];
+    }
+
+    /** The watermark at its position by its partition's records alone. It may cost a call of the job's function. */
+    long watermarkOfPartition() {
+        Share head = shares.peekFirst();
+        Watermark own = head == null ? readOfPartition : head.ofPartition == null ? null : head.ofPartition[head.taken];
+        return own == null ? watermark() : own.millis();
     }
 
     @Override
@@ -699,6 +719,7 @@ public final class InputQueue implements RangeInput {
         int[] indices = new int[records.count()];
         Watermark[] beforeEach = new Watermark[indices.length];
         Watermark[] afterEach = new Watermark[indices.length];
+        Watermark[] ofPartition = readOfPartition == null ? null : new Watermark[indices.length];
         int count = 0;
         long untilOffset = records.nextOffset();
         long deadlineNanos = nanos.getAsLong() + MAX_NANOS_PER_BATCH;
@@ -730,6 +751,10 @@ public final class InputQueue implements RangeInput {
                 break;
             }
             readWatermark = clock.raise(before, after, records, i);
+            if (ofPartition != null && readOfPartition != null) {
+                ofPartition[count] = readOfPartition;
+                readOfPartition = clock.raise(readOfPartition, after, records, i);
+            }
             if (isOwn(batch, i) && (!whole || clock.isEvent(records, i))) {
                 beforeEach[count] = before;
                 afterEach[count] = readWatermark;
@@ -746,7 +771,13 @@ public final class InputQueue implements RangeInput {
             // The batch is not queued, so the watermark must not keep it either.
             var _ = readWatermark.millis();
         }
-        return new Share(batch, indices, beforeEach, afterEach, count, untilOffset);
+        // While it pauses, its floor may still be to come.
+        if (readOfPartition != null && readOfPartition.millis() >= readWatermark() && pauseOffset == Long.MAX_VALUE) {
+            readOfPartition = null;
+        }
+        Share share = new Share(batch, indices, beforeEach, afterEach, count, untilOffset);
+        share.ofPartition = ofPartition;
+        return share;
     }
 
     void onOutage(long jobNanos) {

@@ -286,7 +286,7 @@ public final class MergedInput implements RangeInput {
                     queue.watermark(),
                     queue.readEnds(),
                     queue.futureRecord(),
-                    sources.get(i).floor));
+                    sources.get(i).floorAtPosition()));
         }
         return advances;
     }

@@ -30,7 +30,12 @@ final class SourceQueue {
             throw new IllegalStateException(queue.range() + " took records before its floor was known");
         }
         awaitsFloor = false;
-        queue.raiseWatermark(floor.orElseThrow().millis());
+        queue.raiseWatermark(floor.flatMap(SourceFloor::atCut).orElseThrow());
+    }
+
+    /** For a checkpoint at its queue's position. */
+    Optional<SourceFloor> floorAtPosition() {
+        return floor.map(it -> it.advancedTo(queue.position(), queue.watermarkOfPartition()));
     }
 
     /** The first batch with no turn. */
