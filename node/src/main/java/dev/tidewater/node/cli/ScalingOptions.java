@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -42,10 +43,10 @@ final class ScalingOptions {
             description = "How long before a scheduled growth its machines are asked for. Default: 10m.")
     private Duration lead = Duration.ofMinutes(10);
 
-    // Sizes the job by its load. In a model of 200 workers with an evening of +60%, it made 6 rescales in a day and
-    // used 224 workers on average. Off by default, since it needs bounds, a rate for each worker and something that
-    // starts machines. Turn it on when the load changes at times that you cannot foresee. Its gain on a real cluster
-    // was not measured. See journal/decisions/autoscaling.md.
+    // Sizes the job by how busy its workers are. On a simulated day with an evening peak, an outage and a slow release,
+    // it used HOURS times the worker-hours of a perfect forecast. Off by default, since it needs bounds and something that
+    // starts machines. Turn it on when the load changes at times that you cannot foresee. See
+    // journal/decisions/autoscaling.md.
     @Option(
             names = "--autoscale",
             paramLabel = "MIN..MAX",
@@ -55,7 +56,7 @@ final class ScalingOptions {
     @Option(
             names = "--events-per-worker",
             paramLabel = "N",
-            description = "The rate a second that --autoscale aims for.")
+            description = "With --autoscale, gives no worker more than this in a second, even if it has time for more.")
     private @Nullable Long eventsPerWorker;
 
     // Lets a scheduler's number of replicas be the job's size. Off by default, since it leaves no warm spare for a
@@ -82,7 +83,7 @@ final class ScalingOptions {
     @Option(
             names = "--scaling-window",
             paramLabel = "DURATION",
-            description = "How long a load or a hot spot must last. A shrink waits 20 times as long. Default: 1m.")
+            description = "How long a load or a hot spot must last. A shrink waits 5 times as long. Default: 1m.")
     private Duration window = Duration.ofMinutes(1);
 
     Scaling toScaling() {
@@ -104,11 +105,10 @@ final class ScalingOptions {
         if (!parts.matches()) {
             throw new ProblemException("--autoscale " + text + ": give the least and the most workers, as in 200..400");
         }
-        if (eventsPerWorker == null || eventsPerWorker < 1) {
-            throw new ProblemException(
-                    "--autoscale needs --events-per-worker above 0; docs/operations.md says how to choose it");
+        if (eventsPerWorker != null && eventsPerWorker < 1) {
+            throw new ProblemException("--events-per-worker must be above 0; leave it out to size by the busy share alone");
         }
-        long rate = eventsPerWorker;
+        OptionalLong rate = eventsPerWorker == null ? OptionalLong.empty() : OptionalLong.of(eventsPerWorker);
         return blaming(
                 "--autoscale",
                 () -> new LoadPolicy.Limits(Integer.parseInt(parts.group(1)), Integer.parseInt(parts.group(2)), rate));

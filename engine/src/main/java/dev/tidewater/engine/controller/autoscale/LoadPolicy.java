@@ -1,81 +1,128 @@
 package dev.tidewater.engine.controller.autoscale;
 
+import dev.tidewater.engine.controller.autoscale.Workload.Condition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToDoubleFunction;
 
 /**
- * Sizes a job by the rate at which its input arrives, which, unlike the rate of processing, does not depend on that size. It
- * grows once a load has lasted for most of a window, and shrinks only to the peak of a long calm. A shrink that it soon has to
- * undo makes the next calm twice as long. journal/decisions/autoscaling.md has the traces behind the numbers.
+ * Sizes a job so that its workers are about 70% busy with the {@link Workload} that arrives, which does not depend on that size.
+ *
+ * <p>It grows once a load has lasted for most of a window. It shrinks to the peak of a calm of several windows, in which the job was never
+ * behind, blind or moving. A shrink that it soon has to undo makes the next calm twice as long.
+ *
+ * <p>Workers may be full at a lower share, as when they wait for a service. The policy then grows by what they have shown that they can
+ * do, and stops if that gains nothing. It comes back down from there in small steps. journal/decisions/autoscaling.md has the days behind
+ * the numbers.
  */
 public final class LoadPolicy {
+    /** The rest is room for a move or a failover. */
+    static final double BUSY_SHARE = 0.7;
+
     private static final int SAMPLES_PER_WINDOW = 12;
     private static final int CATCH_UP_WINDOWS = 5;
 
-    /** @param eventsPerWorker what each worker should get in a second, with room left for a move or a failover */
-    public record Limits(int least, int most, long eventsPerWorker) {
+    /** The most that one step changes the size by on a guess of what workers can do. */
+    private static final int BOLDEST_FACTOR = 2;
+
+    /** Whatever filled the workers may have passed, so each calm credits them with this much more. It is enough for one shrink. */
+    private static final double RECOVERY = 1.2;
+
+    /** A growth has helped if the work that is done has risen by this share of what the new workers should add. */
+    private static final double WORTHWHILE_GAIN = 0.25;
+
+    /** @param eventsPerWorker the most that each worker should get in a second, however little they cost */
+    public record Limits(int least, int most, OptionalLong eventsPerWorker) {
         public Limits {
-            if (least < 1 || most < least || eventsPerWorker < 1) {
+            if (least < 1 || most < least || eventsPerWorker.orElse(1) < 1) {
                 throw new IllegalArgumentException(
                         "the least size must be 1 or more, the greatest no less than that, and the rate above zero");
             }
         }
 
+        public Limits(int least, int most) {
+            this(least, most, OptionalLong.empty());
+        }
+
+        public Limits(int least, int most, long eventsPerWorker) {
+            this(least, most, OptionalLong.of(eventsPerWorker));
+        }
+
         @Override
         public String toString() {
-            return least + " to " + most + " workers at " + eventsPerWorker + " events/s each";
+            return least + " to " + most + " workers"
+                    + (eventsPerWorker.isPresent() ? " at up to " + eventsPerWorker.getAsLong() + " events/s each" : "");
         }
     }
 
     /** The first two are shares of what the job's workers should get; the others count windows. */
     record Tuning(double growAbove, double shrinkBelow, int calm, int longestCalm) {
-        static final Tuning DEFAULT = new Tuning(1.1, 0.85, 20, 160);
+        static final Tuning DEFAULT = new Tuning(1.1, 0.85, 5, 160);
     }
 
-    /** @param mean the rate over the window that ends here */
-    private record Sample(long nanos, long arrived, long backlog, double rate, double mean) {}
+    /** @param load the mean since the sample before */
+    private record Sample(long nanos, Workload load) {}
+
+    /** The means over the window that ends here. */
+    private record Mean(long nanos, double work, double eventsPerSecond) {}
+
+    /** A job whose workers were full, just before it grew. */
+    private record Before(int size, double busy) {}
 
     private final Limits limits;
     private final long windowNanos;
+    private final long reconnectNanos;
     private final Tuning tuning;
+    private final List<Workload> unsampled = new ArrayList<>();
 
-    /** Newest first. */
+    /** The last window's, newest first. */
     private final Deque<Sample> samples = new ArrayDeque<>();
 
+    /** Those of the present calm, newest first. */
+    private final Deque<Mean> means = new ArrayDeque<>();
+
+    private Condition condition = Condition.BLIND;
     private int size = -1;
     private long resizedNanos;
+    private long calmSinceNanos = Long.MIN_VALUE;
     private boolean shrankLast;
     private int calmWindows;
+    private Before beforeGrowth = new Before(0, 0);
 
-    public LoadPolicy(Limits limits, Duration window) {
-        this(limits, window, Tuning.DEFAULT);
+    /** How busy a worker can be, as far as is known, and when that was last changed. */
+    private double ceiling = 1;
+
+    private long ceilingNanos;
+
+    /** @param reconnectTime how long senders may need to come back after an outage */
+    public LoadPolicy(Limits limits, Duration window, Duration reconnectTime) {
+        this(limits, window, reconnectTime, Tuning.DEFAULT);
     }
 
-    LoadPolicy(Limits limits, Duration window, Tuning tuning) {
+    LoadPolicy(Limits limits, Duration window, Duration reconnectTime, Tuning tuning) {
         this.limits = limits;
         this.windowNanos = window.toNanos();
+        this.reconnectNanos = reconnectTime.toNanos();
         this.tuning = tuning;
         this.calmWindows = tuning.calm();
     }
 
-    /**
-     * @param arrived how many records the input has had, counted from any fixed point
-     * @param backlog how many of them wait for want of workers
-     */
-    public void observe(long nowNanos, long arrived, long backlog) {
-        Sample last = samples.peekFirst();
-        if (last == null) {
-            samples.addFirst(new Sample(nowNanos, arrived, backlog, 0, 0));
-        } else if (nowNanos - last.nanos() >= windowNanos / SAMPLES_PER_WINDOW) {
-            Sample windowAgo = since(nowNanos - windowNanos).stream().reduce(last, (_, older) -> older);
-            samples.addFirst(new Sample(
-                    nowNanos, arrived, backlog, rate(last, nowNanos, arrived), rate(windowAgo, nowNanos, arrived)));
-            if (samples.size() > (tuning.longestCalm() + 1) * SAMPLES_PER_WINDOW) {
-                samples.removeLast();
-            }
+    public void observe(long nowNanos, Workload load) {
+        condition = load.condition();
+        if (samples.isEmpty() || condition.compareTo(Condition.PRESSED) > 0) {
+            restartCalm(condition == Condition.BLIND ? nowNanos + reconnectNanos : nowNanos);
+        }
+        if (condition == Condition.KEEPING_UP && nowNanos - resizedNanos >= windowNanos && !isFull()) {
+            beforeGrowth = new Before(0, 0);
+        }
+        unsampled.add(load);
+        if (samples.isEmpty() || nowNanos - samples.getFirst().nanos() >= windowNanos / SAMPLES_PER_WINDOW) {
+            sample(nowNanos);
+            followCeiling(nowNanos);
         }
     }
 
@@ -90,27 +137,71 @@ public final class LoadPolicy {
         if (present == 0) {
             return least;
         }
-        List<Sample> recent = since(nowNanos - windowNanos);
-        if (recent.isEmpty() || !hasWatched(nowNanos, 1)) {
+        if (samples.isEmpty() || nowNanos - resizedNanos < windowNanos) {
             return present;
         }
-        double capacity = (double) present * limits.eventsPerWorker();
-        long backlog = recent.stream().mapToLong(Sample::backlog).min().orElseThrow();
+        int grown = grown(present);
+        return Math.clamp(grown > present ? grown : shrunk(nowNanos, present), least, limits.most());
+    }
+
+    private int grown(int present) {
+        List<Workload> window = loadsOfLast(windowNanos);
+        double backlog = median(window, Workload::backlog);
         double catchUp = backlog * 1e9 / (CATCH_UP_WINDOWS * windowNanos);
         // The median ignores a burst that the job takes in its stride, but it also ignores senders that only send in
         // bursts.
-        double median = recent.stream().mapToDouble(Sample::rate).sorted().toArray()[(recent.size() - 1) / 2];
-        double lasting = Math.max(median, backlog > capacity ? recent.getFirst().mean() : 0) + catchUp;
-        int advice = present;
-        if (lasting > tuning.growAbove() * capacity) {
-            advice = workersFor(lasting);
-        } else if (hasWatched(nowNanos, calmWindows)
-                && peak(nowNanos, calmWindows) + catchUp < tuning.shrinkBelow() * capacity) {
-            // The oldest window still holds the end of whatever load has just passed, which would make two shrinks of
-            // one.
-            advice = workersFor(peak(nowNanos, Math.max(1, calmWindows - 1)) + catchUp);
+        double work = Math.max(median(window, Workload::work), backlog > 0 ? mean(window, Workload::work) : 0);
+        double events = median(window, Workload::eventsPerSecond);
+        if (workersToGrowTo(present, work, catchUp, events) <= tuning.growAbove() * present) {
+            return present;
         }
-        return Math.clamp(advice, least, limits.most());
+        // A load that has only just filled most of the window is better known by its end.
+        List<Workload> latest = loadsOfLast(windowNanos / 2);
+        return (int) Math.ceil(workersToGrowTo(
+                present,
+                Math.max(work, median(latest, Workload::work)),
+                catchUp,
+                Math.max(events, median(latest, Workload::eventsPerSecond))));
+    }
+
+    /** Catching up may use the room that is kept for a failover. */
+    private double workersToGrowTo(int present, double work, double catchUp, double events) {
+        double workers = hasGrownInVain(present) ? 0 : Math.max(work / BUSY_SHARE, work + catchUp);
+        if (isFull()) {
+            workers = Math.max(workers, Math.min(workers / ceiling, BOLDEST_FACTOR * present));
+        }
+        return Math.max(workers, workersByRate(events));
+    }
+
+    /** The limit is then elsewhere, or the machines have not come. */
+    private boolean hasGrownInVain(int present) {
+        return beforeGrowth.size() > 0
+                && median(loadsOfLast(windowNanos), Workload::busy)
+                        < beforeGrowth.busy() * (1 + WORTHWHILE_GAIN * ((double) present / beforeGrowth.size() - 1));
+    }
+
+    private int shrunk(long nowNanos, int present) {
+        if (condition != Condition.KEEPING_UP || nowNanos - calmSinceNanos < calmWindows * windowNanos) {
+            return present;
+        }
+        // The calm's first window still holds the end of whatever load has just passed, which would make two shrinks of
+        // one.
+        return peak(nowNanos, calmWindows) < tuning.shrinkBelow() * present
+                ? (int) Math.ceil(Math.max(peak(nowNanos, Math.max(1, calmWindows - 1)), (double) present / BOLDEST_FACTOR))
+                : present;
+    }
+
+    /** In workers. */
+    private double peak(long nowNanos, int windows) {
+        return means.stream()
+                .takeWhile(mean -> mean.nanos() >= nowNanos - windows * windowNanos)
+                .mapToDouble(mean -> Math.max(mean.work() / (BUSY_SHARE * ceiling), workersByRate(mean.eventsPerSecond())))
+                .max()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    private double workersByRate(double events) {
+        return limits.eventsPerWorker().isPresent() ? events / limits.eventsPerWorker().getAsLong() : 0;
     }
 
     private void noteSize(long nowNanos, int present) {
@@ -121,38 +212,70 @@ public final class LoadPolicy {
             boolean regretted = nowNanos - resizedNanos < tuning.longestCalm() * windowNanos;
             calmWindows = regretted ? Math.min(2 * calmWindows, tuning.longestCalm()) : tuning.calm();
         }
+        beforeGrowth = present > size && size > 0 && isFull()
+                ? new Before(size, median(loadsOfLast(windowNanos), Workload::busy))
+                : new Before(0, 0);
         shrankLast = present < size;
         size = present;
         resizedNanos = nowNanos;
+        restartCalm(nowNanos);
     }
 
-    private boolean hasWatched(long nowNanos, int windows) {
-        return nowNanos - Math.max(resizedNanos, samples.getLast().nanos()) >= windows * windowNanos;
+    private void restartCalm(long nanos) {
+        calmSinceNanos = Math.max(calmSinceNanos, nanos);
+        means.clear();
     }
 
-    private double peak(long nowNanos, int windows) {
-        return since(nowNanos - windows * windowNanos).stream()
-                .mapToDouble(Sample::mean)
-                .max()
-                .orElseThrow();
-    }
-
-    private List<Sample> since(long nanos) {
-        List<Sample> found = new ArrayList<>();
-        for (Sample sample : samples) {
-            if (sample.nanos() < nanos) {
-                break;
-            }
-            found.add(sample);
+    private void sample(long nowNanos) {
+        Workload mean = new Workload(
+                mean(unsampled, Workload::work),
+                mean(unsampled, Workload::backlog),
+                mean(unsampled, Workload::eventsPerSecond),
+                mean(unsampled, Workload::busy),
+                median(unsampled, Workload::fullShare),
+                condition);
+        unsampled.clear();
+        samples.addFirst(new Sample(nowNanos, mean));
+        samples.removeIf(sample -> nowNanos - sample.nanos() >= windowNanos);
+        List<Workload> window = loadsOfLast(windowNanos);
+        means.addFirst(new Mean(nowNanos, mean(window, Workload::work), mean(window, Workload::eventsPerSecond)));
+        while (nowNanos - means.getLast().nanos() > tuning.longestCalm() * windowNanos) {
+            means.removeLast();
         }
-        return found;
     }
 
-    private int workersFor(double eventsPerSecond) {
-        return (int) Math.ceil(eventsPerSecond / limits.eventsPerWorker());
+    private void followCeiling(long nowNanos) {
+        List<Workload> window = loadsOfLast(windowNanos);
+        if (isFull()) {
+            // Shares are averages, which come up to a new level from below.
+            ceiling = window.stream().mapToDouble(Workload::fullShare).max().orElseThrow();
+            ceilingNanos = nowNanos;
+        } else if (nowNanos - Math.max(ceilingNanos, calmSinceNanos) >= calmWindows * windowNanos) {
+            double shown = mean(window, Workload::busy) / Math.max(1, size);
+            ceiling = Math.min(1, RECOVERY * Math.max(ceiling, shown));
+            ceilingNanos = nowNanos;
+        }
     }
 
-    private static double rate(Sample from, long nowNanos, long arrived) {
-        return (arrived - from.arrived()) * 1e9 / (nowNanos - from.nanos());
+    /** Whether most workers have been, for most of a window. */
+    private boolean isFull() {
+        return !samples.isEmpty() && median(loadsOfLast(windowNanos), Workload::fullShare) > 0;
+    }
+
+    /** Counted back from the newest sample, which is always among them. */
+    private List<Workload> loadsOfLast(long nanos) {
+        long newestNanos = samples.getFirst().nanos();
+        return samples.stream()
+                .takeWhile(sample -> newestNanos - sample.nanos() < nanos)
+                .map(Sample::load)
+                .toList();
+    }
+
+    private static double mean(List<Workload> loads, ToDoubleFunction<Workload> figure) {
+        return loads.stream().mapToDouble(figure).average().orElseThrow();
+    }
+
+    private static double median(List<Workload> loads, ToDoubleFunction<Workload> figure) {
+        return loads.stream().mapToDouble(figure).sorted().toArray()[(loads.size() - 1) / 2];
     }
 }

@@ -173,7 +173,12 @@ public final class Overloads {
     }
 
     private static boolean hasBacklog(List<Demand> demands) {
-        return demands.stream().mapToLong(Demand::backlog).sum() > SECONDS_OF_A_BACKLOG * callsPerSecond(demands);
+        return isBacklog(demands.stream().mapToLong(Demand::backlog).sum(), demands);
+    }
+
+    /** Whether so many calls that wait are more than the usual queue of a worker with these ranges. */
+    static boolean isBacklog(double calls, List<Demand> demands) {
+        return calls > SECONDS_OF_A_BACKLOG * callsPerSecond(demands);
     }
 
     private static double callsPerSecond(List<Demand> demands) {

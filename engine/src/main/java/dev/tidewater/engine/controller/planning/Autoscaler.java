@@ -1,6 +1,8 @@
 package dev.tidewater.engine.controller.planning;
 
-import dev.tidewater.engine.controller.autoscale.Arrivals;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.controller.autoscale.Workload;
+import dev.tidewater.engine.controller.autoscale.WorkloadMeter;
 import dev.tidewater.engine.controller.autoscale.HotSpots;
 import dev.tidewater.engine.controller.autoscale.LoadPolicy;
 import dev.tidewater.engine.controller.autoscale.Overloads;
@@ -42,7 +44,7 @@ final class Autoscaler {
     private final Loads loads;
     private final Candidates candidates;
     private final Scaling scaling;
-    private final Arrivals arrivals = new Arrivals();
+    private final WorkloadMeter workload;
     private final Optional<LoadPolicy> load;
     private final HotSpots hotSpots;
 
@@ -54,7 +56,8 @@ final class Autoscaler {
         this.plans = plans;
         this.candidates = plans.candidates();
         this.scaling = scaling;
-        this.load = scaling.load().map(limits -> new LoadPolicy(limits, scaling.window()));
+        this.workload = new WorkloadMeter(scaling.window());
+        this.load = scaling.load().map(limits -> new LoadPolicy(limits, scaling.window(), context.ports().log().reconnectTime()));
         this.hotSpots = new HotSpots(scaling.window());
     }
 
@@ -84,7 +87,7 @@ final class Autoscaler {
     private void tick() {
         context.ports().loop().schedule(INTERVAL, this::tick);
         plans.sizes().compareClocks();
-        observe();
+        load.ifPresent(this::observe);
         if (state.stop().filter(stop -> stop.stages() > 0).isPresent()) {
             // Its input goes on arriving, but it will process none of it.
             return;
@@ -140,16 +143,26 @@ final class Autoscaler {
                 .collect(Collectors.toSet());
     }
 
-    private void observe() {
-        List<RangeStatus> ranges = candidates.active().stream()
-                .flatMap(state::epochStatesOf)
-                .filter(EpochState::isCurrent)
-                .flatMap(epochState -> heartbeats.statusOf(epochState).stream())
+    private void observe(LoadPolicy policy) {
+        List<EpochState> current =
+                state.epochStates().stream().filter(EpochState::isCurrent).toList();
+        List<WorkloadMeter.Reading> readings =
+                current.stream().flatMap(epochState -> loads.readingOf(epochState).stream()).toList();
+        Workload.Condition known = Workload.Condition.KEEPING_UP;
+        if (!state.layout().has(Feature.DEMAND) || candidates.active().stream().anyMatch(this::waitsForKafka)) {
+            known = Workload.Condition.BLIND;
+        } else if (readings.size() < current.size() || !loads.isSettled() || candidates.hasOrphans()) {
+            known = Workload.Condition.MOVING;
+        }
+        policy.observe(context.nanos(), workload.measure(context.nanos(), readings, senders(), known));
+    }
+
+    /** By the stages' numbers in the job's topology, which is the order of its stages. */
+    private List<List<Integer>> senders() {
+        List<Stage<?, ?>> stages = context.job().stages();
+        return stages.stream()
+                .map(stage -> context.job().sendersTo(stage).stream().map(stages::indexOf).toList())
                 .toList();
-        arrivals.follow(
-                state.layout().inputs().stream().map(JobTopology.Input::state).toList());
-        arrivals.observe(ranges);
-        load.ifPresent(policy -> policy.observe(context.nanos(), arrivals.arrived(), arrivals.backlog()));
     }
 
     private boolean followSchedule() {

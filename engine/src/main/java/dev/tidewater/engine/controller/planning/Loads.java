@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller.planning;
 
 import dev.tidewater.engine.controller.autoscale.Overloads;
+import dev.tidewater.engine.controller.autoscale.WorkloadMeter;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
@@ -150,6 +151,19 @@ final class Loads {
                 : new Slice(hash, hash + 1);
     }
 
+    /** Empty until its owner has reported it. */
+    Optional<WorkloadMeter.Reading> readingOf(EpochState epochState) {
+        Range range = epochState.range();
+        int stage = context.state().layout().stageOf(range.partition());
+        return heartbeats
+                .statusOf(epochState)
+                .map(status -> new WorkloadMeter.Reading(stage, epochState.owner(), status, demandOf(epochState), isNarrowest(range)));
+    }
+
+    private boolean isNarrowest(Range range) {
+        return range.slice().equals(narrowestAround(range.partition(), range.slice().from()));
+    }
+
     private Stream<RangeLoad> rangesOf(Term worker) {
         return context.state()
                 .epochStatesOf(worker)
@@ -158,10 +172,8 @@ final class Loads {
     }
 
     private boolean lacksOnlyTime(EpochState epochState) {
-        Range range = epochState.range();
         return heartbeats.hasLanded(epochState)
-                && !range.slice()
-                        .equals(narrowestAround(range.partition(), range.slice().from()))
+                && !isNarrowest(epochState.range())
                 && heartbeats
                         .statusOf(epochState)
                         .filter(status ->

@@ -2,34 +2,45 @@ package dev.tidewater.engine.controller.autoscale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.controller.autoscale.LoadPolicy.Limits;
 import dev.tidewater.engine.controller.autoscale.LoadPolicy.Tuning;
-import dev.tidewater.engine.keyspace.Epoch;
-import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.port.TopicId;
-import dev.tidewater.engine.protocol.InputState;
-import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.controller.autoscale.Workload.Condition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LoadPolicyTest {
-    private final LoadPolicy policy = new LoadPolicy(new LoadPolicy.Limits(2, 10, 100), Duration.ofMinutes(1));
+    private LoadPolicy policy = policyOf(new Limits(2, 100));
+    private final List<Integer> sizes = new ArrayList<>(List.of(10));
     private long seconds;
-    private long arrived;
+    private int floor;
+
+    @Test
+    void followsAnEveningAnOutageAndASlowReleaseWithinAMinuteAndCheaply() {
+        for (long seed = 1; seed <= 3; seed++) {
+            LoadTrace.Day day = LoadTrace.BAD_DAY.follow(Tuning.DEFAULT, seed);
+
+            assertThat(day.longestShortfall()).as("%s", day).isLessThan(60);
+            assertThat(day.cost()).as("%s", day).isLessThan(1.3);
+            assertThat(day.harmfulShrinks()).as("%s", day).isZero();
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({
-        "NOISE,              1, 200, 230",
-        "QUARTER_HOURS,      0, 200, 200",
-        "DRIFT,             12, 210, 270",
-        "EVENING,            8, 290, 330",
-        "STEP,               4, 310, 340",
-        "HALF_HOURLY_SURGE,  5, 290, 320",
-        "BATCHES,            4, 320, 450",
-        "OUTAGE,             4, 200, 500"
+        "NOISE,              0, 40, 40",
+        "QUARTER_HOURS,      6, 40, 64",
+        "DRIFT,             12, 42, 54",
+        "EVENING,            8, 58, 66",
+        "STEP,               4, 62, 74",
+        "HALF_HOURLY_SURGE, 12, 58, 70",
+        "BATCHES,           16, 64, 105",
+        "HELD_BACK,          4, 40, 200"
     })
     void followsADayWithFewRescales(LoadTrace trace, int mostRescales, int leastPeak, int mostPeak) {
         for (long seed = 1; seed <= 3; seed++) {
@@ -37,6 +48,8 @@ class LoadPolicyTest {
 
             assertThat(day.rescales()).as("%s", day).isLessThanOrEqualTo(mostRescales);
             assertThat(day.mostWorkers()).as("%s", day).isBetween(leastPeak, mostPeak);
+            assertThat(day.longestShortfall()).as("%s", day).isLessThan(60);
+            assertThat(day.harmfulShrinks()).as("%s", day).isZero();
         }
     }
 
@@ -44,84 +57,98 @@ class LoadPolicyTest {
     void givesTheEveningsWorkersBackAndIsNeverFarBehind() {
         LoadTrace.Day day = LoadTrace.EVENING.follow(Tuning.DEFAULT, 1);
 
-        assertThat(day.lastWorkers()).isBetween(200, 220);
+        assertThat(day.lastWorkers()).isBetween(40, 44);
         assertThat(day.secondsBehind()).isZero();
     }
 
     @Test
     void wouldFlapWithoutItsMarginsOrItsRegret() {
-        assertThat(LoadTrace.NOISE.follow(new Tuning(1, 1, 1, 1), 1).reversals())
-                .isGreaterThan(500);
-        assertThat(LoadTrace.HALF_HOURLY_SURGE
-                        .follow(new Tuning(1.1, 0.85, 20, 20), 1)
-                        .reversals())
-                .isGreaterThan(80);
+        assertThat(LoadTrace.NOISE.follow(new Tuning(1, 1, 1, 1), 1).reversals()).isGreaterThan(250);
+        assertThat(LoadTrace.HALF_HOURLY_SURGE.follow(new Tuning(1.1, 0.85, 5, 5), 1).reversals()).isGreaterThan(80);
     }
 
     @Test
     void keepsWithinItsBoundsAndAboveAFloor() {
-        assertThat(run(61, 5000, 0, 4, 0)).isEqualTo(10);
-        assertThat(run(1400, 0, 0, 10, 7)).isEqualTo(7);
-        assertThat(run(1, 0, 0, 10, 0)).isEqualTo(2);
+        assertThat(run(61, _ -> keepingUp(500))).isEqualTo(100);
+        floor = 7;
+        assertThat(run(3600, _ -> keepingUp(0))).isEqualTo(7);
+        floor = 0;
+        assertThat(run(1200, _ -> keepingUp(0))).isEqualTo(2);
     }
 
     @Test
     void leavesASizeThatSomebodyElseChoseForAWindow() {
-        assertThat(run(600, 800, 0, 8, 0)).isEqualTo(8);
-        assertThat(run(59, 800, 0, 3, 0)).isEqualTo(3);
-        assertThat(run(2, 800, 0, 3, 0)).isEqualTo(8);
+        assertThat(run(600, _ -> keepingUp(6.9))).isEqualTo(10);
+        sizes.add(3);
+        assertThat(run(59, _ -> keepingUp(6.9))).isEqualTo(3);
+        assertThat(run(2, _ -> keepingUp(6.9))).isEqualTo(10);
     }
 
     @Test
     void growsToWorkOffABacklogInFiveWindows() {
-        assertThat(run(61, 200, 120_000, 2, 0)).isEqualTo(6);
+        assertThat(run(61, _ -> new Workload(7, 3000, 0, 10, 1, Condition.BEHIND))).isEqualTo(17);
     }
 
     @Test
-    void takesNeitherAMoveNorOneHeldPartitionForLoad() {
-        Arrivals arrivals = new Arrivals();
-        arrivals.observe(List.of(range(0, 9000, 0), range(1, 500, 0)));
-        arrivals.observe(List.of(RangeStatus.waiting(Range.whole(0), new Epoch(9)), range(1, 400, 0)));
-        arrivals.observe(List.of(range(0, 9010, 0), range(1, 500, 70), range(2, 7777, 0)));
+    void aStatedRateOnlyAddsWorkers() {
+        policy = policyOf(new Limits(2, 100, 100));
 
-        assertThat(arrivals.arrived()).isEqualTo(80);
-        assertThat(arrivals.backlog()).isZero();
+        assertThat(run(61, _ -> new Workload(1, 0, 2000, 1, 0, Condition.KEEPING_UP))).isEqualTo(20);
+        assertThat(run(61, _ -> new Workload(20.9, 0, 2000, 20, 0, Condition.KEEPING_UP))).isEqualTo(30);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = "KEEPING_UP", mode = EnumSource.Mode.EXCLUDE)
+    void shrinksOnlyAJobThatIsSeenToKeepUp(Condition condition) {
+        assertThat(run(7200, _ -> new Workload(0, 0, 0, 0, 0, condition))).isEqualTo(10);
     }
 
     @Test
-    void countsArrivalsAgainAfterTheInputWasCreatedAgain() {
-        Arrivals arrivals = new Arrivals();
-        arrivals.follow(List.of(InputState.of(new TopicId(1, 1))));
-        arrivals.observe(List.of(range(0, 9_000_000, 0)));
-        arrivals.follow(List.of(InputState.of(new TopicId(2, 2))));
-        arrivals.observe(List.of(range(0, 0, 0)));
-        arrivals.observe(List.of(range(0, 50_000, 0)));
+    void afterAnOutageTheCalmBeginsWhenSendersHaveHadTimeToComeBack() {
+        run(1800, _ -> new Workload(0, 0, 0, 0, 0, Condition.BLIND));
 
-        assertThat(arrivals.arrived()).isEqualTo(50_000);
+        assertThat(run(45 + 298, _ -> keepingUp(0))).isEqualTo(10);
+        assertThat(run(3, _ -> keepingUp(0))).isEqualTo(5);
     }
 
-    private int run(int duration, long rate, long backlog, int present, int floor) {
-        int advice = present;
+    /** Each worker can make only so many calls to a service, and is 5% busy when it does. */
+    @Test
+    void growsForWorkersThatAreFullOfWaitingAndComesDownInSmallSteps() {
+        IntFunction<Workload> waiting = size -> size < 25 ? new Workload(1.25, 10, 0, 0.05 * size, 0.05, Condition.BEHIND) : keepingUp(1.25);
+
+        assertThat(run(240, waiting)).isBetween(25, 40);
+        sizes.subList(0, sizes.size() - 1).clear();
+        run(LoadTrace.DAY, waiting);
+
+        assertThat(sizes).allMatch(size -> size >= 20 && size <= 42);
+        assertThat(sizes.stream().filter(size -> size < 25)).hasSizeLessThan(8);
+    }
+
+    @Test
+    void stopsGrowingWhenThatGainsNothingAndGivesTheWorkersBackAfterwards() {
+        assertThat(run(3600, size -> new Workload(7, 5, 0, 0.5, 0.5 / size, Condition.BEHIND))).isEqualTo(20);
+
+        assertThat(run(3600, _ -> keepingUp(7))).isBetween(10, 11);
+    }
+
+    private static LoadPolicy policyOf(Limits limits) {
+        return new LoadPolicy(limits, Duration.ofMinutes(1), Duration.ofSeconds(45));
+    }
+
+    private static Workload keepingUp(double work) {
+        return new Workload(work, 0, 0, work, 0, Condition.KEEPING_UP);
+    }
+
+    /** Follows the policy's advice, and returns the last. */
+    private int run(int duration, IntFunction<Workload> bySize) {
         for (long end = seconds + duration; seconds < end; seconds++) {
             long nanos = Duration.ofSeconds(seconds).toNanos();
-            arrived += rate;
-            policy.observe(nanos, arrived, backlog);
-            advice = policy.advise(nanos, present, floor);
+            policy.observe(nanos, bySize.apply(sizes.getLast()));
+            int advice = policy.advise(nanos, sizes.getLast(), floor);
+            if (advice != sizes.getLast()) {
+                sizes.add(advice);
+            }
         }
-        return advice;
-    }
-
-    private static RangeStatus range(int partition, long offset, long lag) {
-        return new RangeStatus(
-                Range.whole(partition),
-                new Epoch(1),
-                RangeStatus.Phase.SETTLED,
-                offset,
-                lag,
-                Optional.empty(),
-                List.of(),
-                0,
-                0,
-                Optional.empty());
+        return sizes.getLast();
     }
 }
