@@ -705,6 +705,7 @@
 - [UP5. After a rejected login, the consumer group stood still for five minutes](bugs/bug-UP5-group-stands-still-after-a-rejected-login.md)
 - [US1. With a time to live in event time, a late event's repeat was charged twice](bugs/bug-US1-late-repeat-charged-twice.md)
 - [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
+- [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)
 - [V3. After a move or a pause, a key's old request can end after its later ones](bugs/bug-V3-old-request-after-a-move.md)

@@ -17,3 +17,4 @@ A unit test of the counter shows it. The effect on the job was only read: after 
 
 ## Attacked
 The test is the first reproduction, and fails if `Arrivals` keeps its ends. That `Autopilot` shows it the inputs was only read.
+That test went with `Arrivals`, when [the policy](../decisions/autoscaling.md#sizing-by-the-busy-share) stopped counting offsets.

@@ -44,7 +44,8 @@ final class ScalingOptions {
     private Duration lead = Duration.ofMinutes(10);
 
     // Sizes the job by how busy its workers are. On a simulated day with an evening peak, an outage and a slow release,
-    // it used HOURS times the worker-hours of a perfect forecast. Off by default, since it needs bounds and something that
+    // it used 1.14 times the worker-hours of a perfect forecast. Off by default, since it needs bounds and something
+    // that
     // starts machines. Turn it on when the load changes at times that you cannot foresee. See
     // journal/decisions/autoscaling.md.
     @Option(
@@ -106,7 +107,8 @@ final class ScalingOptions {
             throw new ProblemException("--autoscale " + text + ": give the least and the most workers, as in 200..400");
         }
         if (eventsPerWorker != null && eventsPerWorker < 1) {
-            throw new ProblemException("--events-per-worker must be above 0; leave it out to size by the busy share alone");
+            throw new ProblemException(
+                    "--events-per-worker must be above 0; leave it out to size by the busy share alone");
         }
         OptionalLong rate = eventsPerWorker == null ? OptionalLong.empty() : OptionalLong.of(eventsPerWorker);
         return blaming(

@@ -5,19 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.controller.autoscale.LoadPolicy;
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.ports.SimTransaction;
-import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The load policy on the whole engine. It is told no rate, and the load would keep 1.8 workers always busy. */
+/** The load policy on the whole engine. It is told no rate, and the load would keep two workers always busy. */
 class AutoscalingTest extends StagedFleet {
     private static final int MOST = 12;
     private static final int USUAL = 3;
@@ -28,10 +28,15 @@ class AutoscalingTest extends StagedFleet {
 
     @BeforeEach
     void start() {
-        roundNanos = 500 * MILLIS;
-        eventNanos = Math.round(1.8 * roundNanos / scenario.keys());
+        roundNanos = 1000 * MILLIS;
+        eventNanos = 2 * roundNanos / scenario.keys();
         cluster.operate(
-                new Scaling(false, Optional.empty(), Optional.of(new LoadPolicy.Limits(1, MOST)), true, Duration.ofSeconds(20)),
+                new Scaling(
+                        false,
+                        Optional.empty(),
+                        Optional.of(new LoadPolicy.Limits(1, MOST)),
+                        true,
+                        Duration.ofSeconds(20)),
                 Duration.ZERO);
         startUnderLoad(USUAL, MOST - USUAL);
         assertThat(sizesIn(150)).containsExactly(USUAL);
@@ -60,8 +65,8 @@ class AutoscalingTest extends StagedFleet {
     void aSlowReleaseGetsMoreWorkersThoughNoMoreArrives() {
         eventNanos *= 3;
 
-        assertThat(sizesIn(25).getLast()).isGreaterThanOrEqualTo(7);
-        assertThat(sizesIn(400).getLast()).isBetween(8, 9);
+        assertThat(sizesIn(60).getLast()).isGreaterThanOrEqualTo(8);
+        assertThat(sizesIn(400).getLast()).isBetween(8, 10);
     }
 
     @Test
@@ -78,7 +83,9 @@ class AutoscalingTest extends StagedFleet {
 
     @Test
     void openTransactionsNeitherGrowNorShrinkTheJob() {
-        List<SimTransaction> open = cluster.kafka().partitions(INPUT).stream().map(partition -> new SimTransaction(world, partition)).toList();
+        List<SimTransaction> open = cluster.kafka().partitions(INPUT).stream()
+                .map(partition -> new SimTransaction(world, partition))
+                .toList();
         open.forEach(transaction -> transaction.send(new Entry(null, value, List.of())));
 
         assertThat(sizesIn(200)).containsExactly(USUAL);
@@ -89,12 +96,12 @@ class AutoscalingTest extends StagedFleet {
     @Test
     void aKeyThatNoWorkerCanKeepUpWithGetsOneWorkerMoreAtMost() {
         roundNanos = 100 * MILLIS;
-        eventNanos /= 5;
+        eventNanos /= 10;
         Runnable calm = overloadOneKey();
 
-        assertThat(sizesIn(100)).allMatch(size -> size == USUAL || size == USUAL + 1);
+        assertThat(sizesIn(60)).allMatch(size -> size == USUAL || size == USUAL + 1);
         calm.run();
-        sizesIn(100);
+        eventNanos = 0;
     }
 
     private void silence() {

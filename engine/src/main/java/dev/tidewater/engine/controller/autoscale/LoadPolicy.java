@@ -55,7 +55,9 @@ public final class LoadPolicy {
         @Override
         public String toString() {
             return least + " to " + most + " workers"
-                    + (eventsPerWorker.isPresent() ? " at up to " + eventsPerWorker.getAsLong() + " events/s each" : "");
+                    + (eventsPerWorker.isPresent()
+                            ? " at up to " + eventsPerWorker.getAsLong() + " events/s each"
+                            : "");
         }
     }
 
@@ -187,7 +189,8 @@ public final class LoadPolicy {
         // The calm's first window still holds the end of whatever load has just passed, which would make two shrinks of
         // one.
         return peak(nowNanos, calmWindows) < tuning.shrinkBelow() * present
-                ? (int) Math.ceil(Math.max(peak(nowNanos, Math.max(1, calmWindows - 1)), (double) present / BOLDEST_FACTOR))
+                ? (int) Math.ceil(
+                        Math.max(peak(nowNanos, Math.max(1, calmWindows - 1)), (double) present / BOLDEST_FACTOR))
                 : present;
     }
 
@@ -195,13 +198,16 @@ public final class LoadPolicy {
     private double peak(long nowNanos, int windows) {
         return means.stream()
                 .takeWhile(mean -> mean.nanos() >= nowNanos - windows * windowNanos)
-                .mapToDouble(mean -> Math.max(mean.work() / (BUSY_SHARE * ceiling), workersByRate(mean.eventsPerSecond())))
+                .mapToDouble(
+                        mean -> Math.max(mean.work() / (BUSY_SHARE * ceiling), workersByRate(mean.eventsPerSecond())))
                 .max()
                 .orElse(Double.POSITIVE_INFINITY);
     }
 
     private double workersByRate(double events) {
-        return limits.eventsPerWorker().isPresent() ? events / limits.eventsPerWorker().getAsLong() : 0;
+        return limits.eventsPerWorker().isPresent()
+                ? events / limits.eventsPerWorker().getAsLong()
+                : 0;
     }
 
     private void noteSize(long nowNanos, int present) {

@@ -35,8 +35,7 @@ public final class WorkloadMeter {
      * @param demand empty if it has made no call lately, or the job's feature level is 0
      * @param isIndivisible whether no plan can split it
      */
-    public record Reading(
-            int stage, Term worker, RangeStatus status, Optional<Demand> demand, boolean isIndivisible) {
+    public record Reading(int stage, Term worker, RangeStatus status, Optional<Demand> demand, boolean isIndivisible) {
         private boolean isSettled() {
             return status.phase() == RangeStatus.Phase.SETTLED;
         }
@@ -46,7 +45,9 @@ public final class WorkloadMeter {
         }
 
         private boolean waitsForItsWorker() {
-            return isSettled() && !isHeld() && status.waitsFor().filter(FOR_A_WORKER::contains).isPresent();
+            return isSettled()
+                    && !isHeld()
+                    && status.waitsFor().filter(FOR_A_WORKER::contains).isPresent();
         }
     }
 
@@ -69,7 +70,10 @@ public final class WorkloadMeter {
         Flow behind(Flow senders) {
             return senders.done == 0
                     ? this
-                    : new Flow(done, needed * senders.needed / senders.done, waiting + needed * senders.waiting / senders.done);
+                    : new Flow(
+                            done,
+                            needed * senders.needed / senders.done,
+                            waiting + needed * senders.waiting / senders.done);
         }
 
         /** Of calls that only one worker can make, and that take this share of its time now. */
@@ -107,12 +111,22 @@ public final class WorkloadMeter {
             calls.add(sum.calls);
             work = work.plus(sum.work);
         }
-        Condition condition = known.or(conditionOf(nowNanos, readings)).or(full.isEmpty() ? Condition.KEEPING_UP : Condition.PRESSED);
+        Condition condition =
+                known.or(conditionOf(nowNanos, readings)).or(full.isEmpty() ? Condition.KEEPING_UP : Condition.PRESSED);
         double fullShare = 2 * full.size() > byWorker.size()
-                ? full.values().stream().mapToDouble(WorkloadMeter::shareOf).average().orElseThrow()
+                ? full.values().stream()
+                        .mapToDouble(WorkloadMeter::shareOf)
+                        .average()
+                        .orElseThrow()
                 : 0;
         double events = calls.stream().mapToDouble(Flow::needed).sum();
-        return new Workload(withoutMoves(work.needed(), events, condition, fullShare > 0), work.waiting(), events, work.done(), Math.min(1, fullShare), condition);
+        return new Workload(
+                withoutMoves(work.needed(), events, condition, fullShare > 0),
+                work.waiting(),
+                events,
+                work.done(),
+                Math.min(1, fullShare),
+                condition);
     }
 
     /** A move makes calls dearer for a while. To grow for that would only make more moves, so it counts only if workers are full. */
@@ -150,7 +164,9 @@ public final class WorkloadMeter {
 
     /** While state arrives, a worker waits for it however few ranges it has. */
     private static boolean isFull(List<Reading> own) {
-        double waiting = demandsOf(own.stream().filter(Reading::waitsForItsWorker).toList()).stream()
+        double waiting = demandsOf(
+                        own.stream().filter(Reading::waitsForItsWorker).toList())
+                .stream()
                 .mapToLong(Demand::backlog)
                 .sum();
         return own.stream().allMatch(Reading::isSettled) && Overloads.isBacklog(waiting, demandsOf(own));
@@ -171,12 +187,16 @@ public final class WorkloadMeter {
 
         StageSum(List<Reading> readings, Flow sent, Set<Term> full) {
             for (Reading reading : readings) {
-                reading.demand().filter(demand -> demand.allCallsPerMinute() > 0).ifPresent(demand -> {
-                    boolean counts = reading.waitsForItsWorker() && full.contains(reading.worker());
-                    Flow own = new Flow(
-                            demand.allCallsPerMinute() / 60.0, demand.arrivalsPerMinute() / 60.0, counts ? demand.backlog() : 0);
-                    addRange(reading, demand, own.behind(sent));
-                });
+                reading.demand()
+                        .filter(demand -> demand.allCallsPerMinute() > 0)
+                        .ifPresent(demand -> {
+                            boolean counts = reading.waitsForItsWorker() && full.contains(reading.worker());
+                            Flow own = new Flow(
+                                    demand.allCallsPerMinute() / 60.0,
+                                    demand.arrivalsPerMinute() / 60.0,
+                                    counts ? demand.backlog() : 0);
+                            addRange(reading, demand, own.behind(sent));
+                        });
             }
         }
 

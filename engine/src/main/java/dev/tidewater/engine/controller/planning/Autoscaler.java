@@ -1,13 +1,13 @@
 package dev.tidewater.engine.controller.planning;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.controller.autoscale.Workload;
-import dev.tidewater.engine.controller.autoscale.WorkloadMeter;
 import dev.tidewater.engine.controller.autoscale.HotSpots;
 import dev.tidewater.engine.controller.autoscale.LoadPolicy;
 import dev.tidewater.engine.controller.autoscale.Overloads;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.autoscale.Schedule;
+import dev.tidewater.engine.controller.autoscale.Workload;
+import dev.tidewater.engine.controller.autoscale.WorkloadMeter;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -17,8 +17,6 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
-import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import java.time.Duration;
 import java.util.Comparator;
@@ -57,7 +55,9 @@ final class Autoscaler {
         this.candidates = plans.candidates();
         this.scaling = scaling;
         this.workload = new WorkloadMeter(scaling.window());
-        this.load = scaling.load().map(limits -> new LoadPolicy(limits, scaling.window(), context.ports().log().reconnectTime()));
+        this.load = scaling.load()
+                .map(limits -> new LoadPolicy(
+                        limits, scaling.window(), context.ports().log().reconnectTime()));
         this.hotSpots = new HotSpots(scaling.window());
     }
 
@@ -146,8 +146,9 @@ final class Autoscaler {
     private void observe(LoadPolicy policy) {
         List<EpochState> current =
                 state.epochStates().stream().filter(EpochState::isCurrent).toList();
-        List<WorkloadMeter.Reading> readings =
-                current.stream().flatMap(epochState -> loads.readingOf(epochState).stream()).toList();
+        List<WorkloadMeter.Reading> readings = current.stream()
+                .flatMap(epochState -> loads.readingOf(epochState).stream())
+                .toList();
         Workload.Condition known = Workload.Condition.KEEPING_UP;
         if (!state.layout().has(Feature.DEMAND) || candidates.active().stream().anyMatch(this::waitsForKafka)) {
             known = Workload.Condition.BLIND;
@@ -161,7 +162,9 @@ final class Autoscaler {
     private List<List<Integer>> senders() {
         List<Stage<?, ?>> stages = context.job().stages();
         return stages.stream()
-                .map(stage -> context.job().sendersTo(stage).stream().map(stages::indexOf).toList())
+                .map(stage -> context.job().sendersTo(stage).stream()
+                        .map(stages::indexOf)
+                        .toList())
                 .toList();
     }
 

@@ -157,11 +157,13 @@ final class Loads {
         int stage = context.state().layout().stageOf(range.partition());
         return heartbeats
                 .statusOf(epochState)
-                .map(status -> new WorkloadMeter.Reading(stage, epochState.owner(), status, demandOf(epochState), isNarrowest(range)));
+                .map(status -> new WorkloadMeter.Reading(
+                        stage, epochState.owner(), status, demandOf(epochState), isNarrowest(range)));
     }
 
     private boolean isNarrowest(Range range) {
-        return range.slice().equals(narrowestAround(range.partition(), range.slice().from()));
+        return range.slice()
+                .equals(narrowestAround(range.partition(), range.slice().from()));
     }
 
     private Stream<RangeLoad> rangesOf(Term worker) {

@@ -63,8 +63,12 @@ class LoadPolicyTest {
 
     @Test
     void wouldFlapWithoutItsMarginsOrItsRegret() {
-        assertThat(LoadTrace.NOISE.follow(new Tuning(1, 1, 1, 1), 1).reversals()).isGreaterThan(250);
-        assertThat(LoadTrace.HALF_HOURLY_SURGE.follow(new Tuning(1.1, 0.85, 5, 5), 1).reversals()).isGreaterThan(80);
+        assertThat(LoadTrace.NOISE.follow(new Tuning(1, 1, 1, 1), 1).reversals())
+                .isGreaterThan(250);
+        assertThat(LoadTrace.HALF_HOURLY_SURGE
+                        .follow(new Tuning(1.1, 0.85, 5, 5), 1)
+                        .reversals())
+                .isGreaterThan(80);
     }
 
     @Test
@@ -86,15 +90,18 @@ class LoadPolicyTest {
 
     @Test
     void growsToWorkOffABacklogInFiveWindows() {
-        assertThat(run(61, _ -> new Workload(7, 3000, 0, 10, 1, Condition.BEHIND))).isEqualTo(17);
+        assertThat(run(61, _ -> new Workload(7, 3000, 0, 10, 1, Condition.BEHIND)))
+                .isEqualTo(17);
     }
 
     @Test
     void aStatedRateOnlyAddsWorkers() {
         policy = policyOf(new Limits(2, 100, 100));
 
-        assertThat(run(61, _ -> new Workload(1, 0, 2000, 1, 0, Condition.KEEPING_UP))).isEqualTo(20);
-        assertThat(run(61, _ -> new Workload(20.9, 0, 2000, 20, 0, Condition.KEEPING_UP))).isEqualTo(30);
+        assertThat(run(61, _ -> new Workload(1, 0, 2000, 1, 0, Condition.KEEPING_UP)))
+                .isEqualTo(20);
+        assertThat(run(61, _ -> new Workload(20.9, 0, 2000, 20, 0, Condition.KEEPING_UP)))
+                .isEqualTo(30);
     }
 
     @ParameterizedTest
@@ -114,7 +121,8 @@ class LoadPolicyTest {
     /** Each worker can make only so many calls to a service, and is 5% busy when it does. */
     @Test
     void growsForWorkersThatAreFullOfWaitingAndComesDownInSmallSteps() {
-        IntFunction<Workload> waiting = size -> size < 25 ? new Workload(1.25, 10, 0, 0.05 * size, 0.05, Condition.BEHIND) : keepingUp(1.25);
+        IntFunction<Workload> waiting =
+                size -> size < 25 ? new Workload(1.25, 10, 0, 0.05 * size, 0.05, Condition.BEHIND) : keepingUp(1.25);
 
         assertThat(run(240, waiting)).isBetween(25, 40);
         sizes.subList(0, sizes.size() - 1).clear();
@@ -126,7 +134,8 @@ class LoadPolicyTest {
 
     @Test
     void stopsGrowingWhenThatGainsNothingAndGivesTheWorkersBackAfterwards() {
-        assertThat(run(3600, size -> new Workload(7, 5, 0, 0.5, 0.5 / size, Condition.BEHIND))).isEqualTo(20);
+        assertThat(run(3600, size -> new Workload(7, 5, 0, 0.5, 0.5 / size, Condition.BEHIND)))
+                .isEqualTo(20);
 
         assertThat(run(3600, _ -> keepingUp(7))).isBetween(10, 11);
     }

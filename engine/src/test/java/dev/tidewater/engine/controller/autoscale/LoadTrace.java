@@ -139,7 +139,15 @@ enum LoadTrace {
         }
 
         Day of(int last) {
-            return new Day(rescales, reversals, behind, longestShortfall, harmfulShrinks, workerSeconds / perfectSeconds, most, last);
+            return new Day(
+                    rescales,
+                    reversals,
+                    behind,
+                    longestShortfall,
+                    harmfulShrinks,
+                    workerSeconds / perfectSeconds,
+                    most,
+                    last);
         }
     }
 }

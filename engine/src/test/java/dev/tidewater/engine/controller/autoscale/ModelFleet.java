@@ -72,7 +72,13 @@ final class ModelFleet {
         }
         // All workers are alike, so one reports for them all.
         Workload one = meter.measure(nanos, readings, SENDERS, Workload.Condition.KEEPING_UP);
-        return new Workload(workers * one.work(), workers * one.backlog(), workers * one.eventsPerSecond(), workers * one.busy(), one.fullShare(), one.condition());
+        return new Workload(
+                workers * one.work(),
+                workers * one.backlog(),
+                workers * one.eventsPerSecond(),
+                workers * one.busy(),
+                one.fullShare(),
+                one.condition());
     }
 
     private WorkloadMeter.Reading readingOf(int number, boolean isKafkaUp) {

@@ -13,12 +13,36 @@ final class Readings {
 
     static RangeStatus status(
             Range range, Epoch epoch, long offset, long lag, Optional<Wait> wait, RangeStatus.Reading reading) {
-        return new RangeStatus(range, epoch, RangeStatus.Phase.SETTLED, offset, lag, Optional.empty(), List.of(), 0, 0,
-                Optional.empty(), Optional.empty(), wait, 0, reading, List.of(), List.of());
+        return new RangeStatus(
+                range,
+                epoch,
+                RangeStatus.Phase.SETTLED,
+                offset,
+                lag,
+                Optional.empty(),
+                List.of(),
+                0,
+                0,
+                Optional.empty(),
+                Optional.empty(),
+                wait,
+                0,
+                reading,
+                List.of(),
+                List.of());
     }
 
     static RangeStatus landing(RangeStatus status) {
-        return new RangeStatus(status.range(), status.epoch(), RangeStatus.Phase.LANDING, status.offset(), status.lag(),
-                Optional.empty(), List.of(), 0, 0, Optional.empty());
+        return new RangeStatus(
+                status.range(),
+                status.epoch(),
+                RangeStatus.Phase.LANDING,
+                status.offset(),
+                status.lag(),
+                Optional.empty(),
+                List.of(),
+                0,
+                0,
+                Optional.empty());
     }
 }

@@ -41,7 +41,9 @@ class WorkloadMeterTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"TURN", "TIMERS", "STATE", "SERVICE"}, mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"TURN", "TIMERS", "STATE", "SERVICE"},
+            mode = EnumSource.Mode.EXCLUDE)
     void aBacklogThatWaitsForAnythingElseThanItsWorkerIsNoWork(Wait wait) {
         Workload load = measure(0, reading(0, 100, 500, 1_000_000, wait));
 
@@ -51,10 +53,12 @@ class WorkloadMeterTest {
 
     @Test
     void aHotKeyAsksForOneWorkerAndPassesOnNoMoreThanThatCanDo() {
-        Demand hot = new Demand(new Epoch(1), List.of(0L), 0, List.of(new Demand.HotKey(7, 60_000, MILLISECOND)), 600_000, 1_000_000);
+        Demand hot = new Demand(
+                new Epoch(1), List.of(0L), 0, List.of(new Demand.HotKey(7, 60_000, MILLISECOND)), 600_000, 1_000_000);
         RangeStatus status = reading(0, 1, 1, 1_000_000, Wait.TURN).status();
 
-        Workload load = measure(0, new Reading(0, new Term(1), status, Optional.of(hot), false), reading(1, 100, 100, 0, Wait.COMMIT));
+        Workload load = measure(
+                0, new Reading(0, new Term(1), status, Optional.of(hot), false), reading(1, 100, 100, 0, Wait.COMMIT));
 
         assertThat(load.work()).isCloseTo(LoadPolicy.BUSY_SHARE + 0.1, within(1e-9));
         assertThat(load.backlog()).isZero();
@@ -74,13 +78,18 @@ class WorkloadMeterTest {
         measure(0, settled);
         Demand dearer = new Demand(new Epoch(1), List.of(36_000L), 3 * MILLISECOND / 2, List.of(), 36_000, 0);
 
-        Workload load = measure(1, new Reading(0, new Term(1), Readings.landing(settled.status()), Optional.of(dearer), false));
+        Workload load =
+                measure(1, new Reading(0, new Term(1), Readings.landing(settled.status()), Optional.of(dearer), false));
 
         assertThat(load.work()).isCloseTo(0.6, within(1e-9));
     }
 
     private Workload measure(long seconds, Reading... readings) {
-        return meter.measure(Duration.ofSeconds(seconds).toNanos(), List.of(readings), List.of(List.of(), List.of(0)), Condition.KEEPING_UP);
+        return meter.measure(
+                Duration.ofSeconds(seconds).toNanos(),
+                List.of(readings),
+                List.of(List.of(), List.of(0)),
+                Condition.KEEPING_UP);
     }
 
     private static Reading reading(int stage, long callsPerSecond, long arrivalsPerSecond, long lag, Wait wait) {
@@ -89,7 +98,8 @@ class WorkloadMeterTest {
                 stage,
                 new Term(1 + stage),
                 Readings.status(Range.whole(stage), epoch, 0, lag, Optional.of(wait), RangeStatus.Reading.WELL),
-                Optional.of(new Demand(epoch, List.of(60 * callsPerSecond), MILLISECOND, List.of(), 60 * arrivalsPerSecond, lag)),
+                Optional.of(new Demand(
+                        epoch, List.of(60 * callsPerSecond), MILLISECOND, List.of(), 60 * arrivalsPerSecond, lag)),
                 false);
     }
 }

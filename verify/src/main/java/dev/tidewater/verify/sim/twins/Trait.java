@@ -55,8 +55,6 @@ public enum Trait {
                     case LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE -> "KN12";
                     case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION -> "KN12";
 
-                    case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
-
                     case TIMERS_IN_PROCESSING_TIME -> "RP7";
 
                     default -> null;
