@@ -177,7 +177,7 @@ public final class Overloads {
     }
 
     /** Whether so many calls that wait are more than the usual queue of a worker with these ranges. */
-    static boolean isBacklog(double calls, List<Demand> demands) {
+    static boolean isBacklog(long calls, List<Demand> demands) {
         return calls > SECONDS_OF_A_BACKLOG * callsPerSecond(demands);
     }
 

@@ -164,9 +164,7 @@ public final class WorkloadMeter {
 
     /** While state arrives, a worker waits for it however few ranges it has. */
     private static boolean isFull(List<Reading> own) {
-        double waiting = demandsOf(
-                        own.stream().filter(Reading::waitsForItsWorker).toList())
-                .stream()
+        long waiting = demandsOf(own.stream().filter(Reading::waitsForItsWorker).toList()).stream()
                 .mapToLong(Demand::backlog)
                 .sum();
         return own.stream().allMatch(Reading::isSettled) && Overloads.isBacklog(waiting, demandsOf(own));
