@@ -3,9 +3,10 @@
 #
 #   make.sh RELEASE DISTRIBUTION savepoint JOB
 #   make.sh RELEASE DISTRIBUTION running metering
+#   make.sh RELEASE DISTRIBUTION stopped JOB
 set -euo pipefail
 
-[ $# = 4 ] || { sed -n '4,5s/^# */usage: /p' "$0" >&2; exit 2; }
+[ $# = 4 ] || { sed -n '4,6s/^# */usage: /p' "$0" >&2; exit 2; }
 here=$(cd "$(dirname "$0")" && pwd)
 out=$here/$1 tidewater=$2/tidewater lib=$2/lib kind=$3 job=$4
 case $job in
@@ -28,13 +29,17 @@ send() {
   kcat -P -b "$bootstrap" -t "$1" -K $'\t' -X partitioner=murmur2 -X enable.idempotence=true
 }
 
-# The billing job joins as of its customers' timestamps. Old ones count only if they are there before the job is.
-start_kafka_with_customers() {
+start_kafka() {
   "$tidewater" broker --dir "$scratch/kafka" --port 17000 --controller-port 17001 >"$scratch/broker.log" 2>&1 &
   broker=$!
+  options+=(--bootstrap 127.0.0.1:17000 --create-input)
+  until kcat -L -b 127.0.0.1:17000 >/dev/null 2>&1; do kill -0 "$broker"; sleep 1; done
+}
+
+# The billing job joins as of its customers' timestamps. Old ones count only if they are there before the job is.
+send_old_customers() {
   "${JAVA_HOME:+$JAVA_HOME/bin/}java" -Dslf4j.internal.verbosity=ERROR -cp "$(printf '%s:' "$lib"/{kafka-clients,slf4j-api}-*.jar)" \
     "$here/SendOld.java" 127.0.0.1:17000 billing-customers <"$here/inputs/billing-customers.old.tsv"
-  options+=(--bootstrap 127.0.0.1:17000 --create-input)
 }
 
 # A wait that is too short gives other results than the other builds did, which is refused below.
@@ -59,6 +64,11 @@ savepoint() {
   (cd "$cluster/store" && jar --create --no-manifest --file "$out/$job.zip" savepoint.*)
 }
 
+kill_nodes() {
+  awk -F '[:,]' '/"kind"/ { is_node = $2 !~ /broker/ } /"pid"/ && is_node { print $2 }' "$cluster/cluster.json" | xargs kill -9
+  "$tidewater" down --dir "$cluster"
+}
+
 # The first half of the input is flushed to the store, and the second is only in the journal when every node is killed.
 running() {
   head -n 12 "$here/inputs/readings.before.tsv" | send readings
@@ -66,13 +76,29 @@ running() {
   tail -n +13 "$here/inputs/readings.before.tsv" | send readings
   sleep 8
   results | grep '^notices' >"$here/results/metering-notices-before.tsv"
-  awk -F '[:,]' '/"kind"/ { is_node = $2 !~ /broker/ } /"pid"/ && is_node { print $2 }' "$cluster/cluster.json" | xargs kill -9
-  "$tidewater" down --dir "$cluster"
+  kill_nodes
   (cd "$cluster" && jar --create --no-manifest --file "$out/running-$job.zip" cluster.json kafka-cluster-id kafka store)
 }
 
+# As running, for any job, and on a broker of its own. The last four records of its last input are only in the journal.
+stopped() {
+  local last=${inputs##* }
+  for topic in ${inputs% *}; do send "$topic" <"$here/inputs/$topic.before.tsv"; done
+  head -n -4 "$here/inputs/$last.before.tsv" | send "$last"
+  sleep 35
+  tail -n 4 "$here/inputs/$last.before.tsv" | send "$last"
+  sleep 8
+  results >"$scratch/published.tsv"
+  kill_nodes
+  kill "$broker"
+  wait "$broker" || true
+  broker=''
+  jar --create --no-manifest --file "$out/stopped-$job.zip" -C "$scratch" published.tsv -C "$scratch" kafka -C "$cluster" store
+}
+
 mkdir -p "$out" "$here/results"
-[ "$job" != billing ] || start_kafka_with_customers
+[[ $job != billing && $kind != stopped ]] || start_kafka
+[ "$job" != billing ] || send_old_customers
 TIDEWATER_WARM_UP=0 "$tidewater" up "${options[@]}" | tee "$scratch/up"
 bootstrap=$(awk '$1 == "Kafka:" { print $2 }' "$scratch/up")
 "$kind"

@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
-# make.sh DISTRIBUTION: adds that release's directory, as README.md describes. It needs kcat, a JDK and this tree's compiled tests.
+# make.sh RELEASE DISTRIBUTION: adds that release's directory, as README.md describes. It needs kcat, a JDK and this tree's compiled tests.
 set -euo pipefail
 
-[ $# = 1 ] || { echo "usage: make.sh DISTRIBUTION" >&2; exit 2; }
+[ $# = 2 ] || { echo "usage: make.sh RELEASE DISTRIBUTION" >&2; exit 2; }
 here=$(cd "$(dirname "$0")" && pwd)
-tidewater=$1/tidewater
-out=$here/$("$tidewater" version | awk '{ print $2 }')
+out=$here/$1 tidewater=$2/tidewater
 scratch=$(mktemp -d)
 cluster=$scratch/cluster
 trap '"$tidewater" down --dir "$cluster" >/dev/null; rm -rf "$scratch"' EXIT

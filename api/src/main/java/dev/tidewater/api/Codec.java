@@ -46,6 +46,14 @@ public interface Codec<T> {
     }
 
     /**
+     * Whether senders can write one value in different bytes, as with the order of JSON's fields. A new job then passes the keys of an input
+     * through an internal topic before it keeps state under them, so {@link #encode} must take any key that it has read.
+     */
+    default boolean hasSeveralSpellings() {
+        return parts().stream().anyMatch(Codec::hasSeveralSpellings);
+    }
+
+    /**
      * Names the layout of the bytes that it writes, with a version, as in {@code meter/2}. An upgrade is refused unless the
      * new codec reads every format that its state has been written in. The empty name is not checked.
      */

@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.KeyLayout;
+import java.util.function.Function;
 import dev.tidewater.api.spi.StoredExpiry;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -58,6 +60,22 @@ public record Job(List<Stage<?, ?>> stages) {
                 last.withResources(Stream.concat(last.resources().stream(), List.of(more).stream())
                         .toList()));
         return new Job(changed);
+    }
+
+    /** Not for jobs. This is how a node gives a layout to each stage that reads a Kafka topic and admits state. */
+    public Job withKeyLayouts(Function<Stage<?, ?>, KeyLayout> layoutOf) {
+        List<Stage<?, ?>> laidOut = stages.stream()
+                .flatMap(stage -> stage.isInternal() || !stage.admitsState()
+                        ? Stream.of(stage)
+                        : stage.laidOut(layoutOf.apply(stage)).stream())
+                .toList();
+        List<String> rekeyed = laidOut.stream()
+                .filter(stage -> stage.keyLayout() == KeyLayout.REKEYED)
+                .map(Stage::name)
+                .toList();
+        return new Job(laidOut.stream()
+                .<Stage<?, ?>>map(stage -> stage.afterFrontsOf(rekeyed))
+                .toList());
     }
 
     /** Each once. */

@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.TableLookup;
@@ -16,7 +18,7 @@ public final class Stage<K, V> {
     private final StageParts<K, V> parts;
     private final KeyedFunction<K, V> function;
 
-    private Stage(StageParts<K, V> parts, KeyedFunction<K, V> function) {
+    Stage(StageParts<K, V> parts, KeyedFunction<K, V> function) {
         this.parts = parts;
         this.function = function;
         if (parts.states.stream().map(StateSpec::name).distinct().count() < parts.states.size()) {
@@ -44,7 +46,37 @@ public final class Stage<K, V> {
 
     /** Whether all the records of a key come to one partition in the same bytes. */
     public boolean admitsState() {
-        return parts.partitioner != Partitioner.NONE && !hasKeysWithSchemaIds();
+        return parts.partitioner != Partitioner.NONE && !hasKeysWithSchemaIds() && !parts.isFront;
+    }
+
+    /** Whether it would find its state by bytes that senders can write in several ways. */
+    public boolean hasKeysWithSeveralSpellings() {
+        return !parts.isInternal && admitsState() && parts.keyCodec.hasSeveralSpellings();
+    }
+
+    public KeyLayout keyLayout() {
+        return parts.keyLayout;
+    }
+
+    /** Whether it only reads the topic of a {@linkplain KeyLayout#REKEYED re-keyed} stage. */
+    public boolean isFront() {
+        return parts.isFront;
+    }
+
+    public KeyUse keyUse() {
+        return parts.keyUse;
+    }
+
+    /** What it becomes under a layout, senders first. */
+    List<Stage<?, ?>> laidOut(KeyLayout layout) {
+        return layout == KeyLayout.REKEYED
+                ? new Rekeying<>(parts, function).stages()
+                : List.of(changed(copy -> copy.keyLayout = layout));
+    }
+
+    Stage<K, V> afterFrontsOf(List<String> rekeyed) {
+        TableLookup<K, V> lookup = parts.tableLookup;
+        return lookup == null ? this : changed(copy -> copy.tableLookup = Rekeying.afterFronts(lookup, rekeyed));
     }
 
     private boolean hasKeysWithSchemaIds() {
@@ -243,6 +275,7 @@ public final class Stage<K, V> {
     public static final class Builder<K, V> {
         private final StageParts<K, V> parts;
         private final Expiry expiry = new Expiry();
+        private @Nullable KeyUse operatorsUse;
 
         Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
             parts = new StageParts<>(input, isInternal, keyCodec, valueCodec);
@@ -442,6 +475,12 @@ public final class Stage<K, V> {
             return this;
         }
 
+        /** Not for jobs. A pipeline says what its operators do with a key, and that the stage has no other timers. */
+        public Builder<K, V> usingKeysFor(KeyUse use) {
+            operatorsUse = use;
+            return this;
+        }
+
         /** Not for jobs. See {@link Stage#combiner}. */
         public Builder<K, V> combiningWith(Combiner<V, ?> combiner) {
             parts.combiner = combiner;
@@ -476,6 +515,9 @@ public final class Stage<K, V> {
         public Job process(KeyedFunction<K, V> function) {
             StageParts<K, V> built = parts.clone();
             built.states = List.copyOf(expiry.asStored(parts.states));
+            built.keyUse = operatorsUse != null
+                    ? operatorsUse
+                    : parts.onTimer == null ? KeyUse.STATE : KeyUse.TIMERS_AMONG_EVENTS;
             built.view = expiry.aroundReads(parts.view);
             built.onTimer = expiry.aroundTimers(parts.onTimer);
             built.onLate = parts.onLate.stream().map(expiry::aroundEvents).toList();

@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
@@ -25,6 +27,10 @@ final class StageParts<K, V> implements Cloneable {
     boolean needsWholeBacklog;
     boolean erasesFunctionsTimers;
     boolean readsVersions;
+
+    KeyLayout keyLayout = KeyLayout.SENDERS_BYTES;
+    boolean isFront;
+    KeyUse keyUse = KeyUse.STATE;
 
     @Nullable
     EventTime<V> eventTime;

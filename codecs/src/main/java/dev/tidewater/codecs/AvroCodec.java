@@ -124,6 +124,12 @@ public final class AvroCodec<T> implements Codec<T> {
         return codec;
     }
 
+    /** A map may come in any order, and maps and arrays in blocks of any size. */
+    @Override
+    public boolean hasSeveralSpellings() {
+        return AvroMaps.orArraysAreIn(schema);
+    }
+
     @Override
     public boolean readsSeveralSchemas() {
         return versions.size() > 1;

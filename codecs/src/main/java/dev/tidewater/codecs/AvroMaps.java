@@ -17,7 +17,11 @@ final class AvroMaps {
     private AvroMaps() {}
 
     static boolean areIn(Schema schema) {
-        return areIn(schema, new HashSet<>());
+        return areIn(schema, false, new HashSet<>());
+    }
+
+    static boolean orArraysAreIn(Schema schema) {
+        return areIn(schema, true, new HashSet<>());
     }
 
     static <T> DatumWriter<T> sortingWriter(GenericData model, Schema schema) {
@@ -43,14 +47,14 @@ final class AvroMaps {
                 .toList();
     }
 
-    private static boolean areIn(Schema schema, Set<String> seen) {
+    private static boolean areIn(Schema schema, boolean orArrays, Set<String> seen) {
         return switch (schema.getType()) {
             case MAP -> true;
-            case ARRAY -> areIn(schema.getElementType(), seen);
-            case UNION -> schema.getTypes().stream().anyMatch(branch -> areIn(branch, seen));
+            case ARRAY -> orArrays || areIn(schema.getElementType(), false, seen);
+            case UNION -> schema.getTypes().stream().anyMatch(branch -> areIn(branch, orArrays, seen));
             case RECORD ->
                 seen.add(schema.getFullName())
-                        && schema.getFields().stream().anyMatch(field -> areIn(field.schema(), seen));
+                        && schema.getFields().stream().anyMatch(field -> areIn(field.schema(), orArrays, seen));
             default -> false;
         };
     }

@@ -107,6 +107,11 @@ public final class JsonCodec<T> implements Codec<T> {
         return forKeys;
     }
 
+    @Override
+    public boolean hasSeveralSpellings() {
+        return true;
+    }
+
     /** The settings of {@link #of(Class)}, to add to: a naming strategy, say. */
     public static JsonMapper.Builder mapper() {
         return JsonMapper.builder()

@@ -88,6 +88,12 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         return HAS_DESCRIPTORS && unknownKeyFields == UnknownKeyFields.DROPPED;
     }
 
+    /** Fields may come in any order, and a default may be written or left out. */
+    @Override
+    public boolean hasSeveralSpellings() {
+        return true;
+    }
+
     @Override
     public Codec<T> forKeys() {
         return forKeys;

@@ -105,6 +105,11 @@ public final class RegistryCodec<T> implements Codec<T> {
     }
 
     @Override
+    public boolean hasSeveralSpellings() {
+        return body.hasSeveralSpellings();
+    }
+
+    @Override
     public Codec<T> forKeys() {
         return new RegistryCodec<>(body.forKeys(), ids, paths);
     }

@@ -1,5 +1,7 @@
 package dev.tidewater.serde;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
@@ -76,6 +78,10 @@ public final class SerdeCodec<T> implements Codec<T> {
     /** What the clients of Confluent's and Apicurio's registries throw for an HTTP error. */
     private static final String REGISTRY_ERROR = "RestClientException";
 
+    private static final Set<String> ONE_SPELLING = Stream.of("Boolean", "ByteArray", "ByteBuffer", "Bytes", "Double", "Float", "Integer", "Long", "Short", "String")
+            .map("org.apache.kafka.common.serialization.%sDeserializer"::formatted)
+            .collect(Collectors.toUnmodifiableSet());
+
     private static final int MAX_CAUSES = 16;
 
     private final Serializer<T> serializer;
@@ -147,6 +153,12 @@ public final class SerdeCodec<T> implements Codec<T> {
             throw bad("read it as null");
         }
         return value;
+    }
+
+    /** Nothing is known of other serdes, and those of a schema registry put an id into each key. */
+    @Override
+    public boolean hasSeveralSpellings() {
+        return !ONE_SPELLING.contains(deserializer.getClass().getName());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Counter;
 import dev.tidewater.api.Gauge;
@@ -50,10 +51,11 @@ public final class JobHarness {
     private int sent;
 
     JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions, Cluster.Past past) {
-        this.job = jobs.get().requireWhole();
+        Supplier<Job> laidOut = () -> KeyLayouts.OF_NEW_JOB.applyTo(jobs.get().requireWhole(), List.of());
+        this.job = laidOut.get();
         this.disruption = disruption;
         this.partitions = partitions;
-        this.cluster = new Cluster(() -> inspection.of(jobs.get()), inspection::timerCalls, partitions, past);
+        this.cluster = new Cluster(() -> inspection.of(laidOut.get()), inspection::timerCalls, partitions, past);
     }
 
     // A disruption exposes state in fields and effects outside the context. Off by default, so that a first test

@@ -13,7 +13,6 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.OneSchemaKeys;
 import dev.tidewater.codecs.RegistryCodec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.List;
@@ -54,10 +53,8 @@ class KeySpellingsTest {
 
     @Test
     void aJsonKeyKeepsItsTotalInAnyOrderOfItsFields() {
-        List<Long> totals = totalsOf(JSON, JSON.encode(METER), Codecs.STRING.encode("{\"unit\":2,\"site\":1}"));
-
-        KnownBug.expectFailure(
-                "CL13", "one total", () -> assertThat(totals).as("one total").containsExactly(10L, 20L));
+        assertThat(totalsOf(JSON, JSON.encode(METER), Codecs.STRING.encode("{\"unit\":2,\"site\":1}")))
+                .containsExactly(10L, 20L);
     }
 
     private static List<Long> totalsOf(Codec<Meter> keys, byte[] first, byte[] second) {

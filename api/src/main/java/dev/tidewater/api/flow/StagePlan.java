@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -199,6 +200,7 @@ final class StagePlan<K, V> {
     }
 
     Stage<?, ?> build() {
+        builder.usingKeysFor(keyUse());
         if (passesLateOn && !hasLateFunction) {
             hasLateFunction = true;
             builder.onLate((key, value, context) -> input.accept(key, value, new LateCall(context)));
@@ -242,6 +244,16 @@ final class StagePlan<K, V> {
             });
         }
         return settings();
+    }
+
+    private KeyUse keyUse() {
+        if (operators.stream()
+                .anyMatch(placed -> placed.operator() instanceof Processing<K, ?, ?> own && own.handlesTimers())) {
+            return KeyUse.TIMERS_AMONG_EVENTS;
+        }
+        Stage<?, ?> own = settings();
+        boolean hasOwnLateFunction = own.onLate().size() > (hasLateFunction ? 1 : 0);
+        return operators.isEmpty() && own.states().isEmpty() && !hasOwnLateFunction ? KeyUse.NONE : KeyUse.STATE;
     }
 
     /** This waits until the stage is whole, since until then what its author has declared cannot be told from the operators'. */

@@ -82,6 +82,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             }
 
             @Override
+            public TableLookup<K, Either<V, Optional<T>>> withSides(TableLookup.Sides others) {
+                return asLookup(others);
+            }
+
+            @Override
             public boolean isChange(byte[] bytes, int offset, int length) {
                 return Packing.isRight(bytes, offset, length);
             }

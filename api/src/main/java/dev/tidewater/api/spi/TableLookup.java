@@ -21,6 +21,8 @@ public interface TableLookup<K, V> {
 
     Sides sides();
 
+    TableLookup<K, V> withSides(Sides others);
+
     /** Whether an encoded value of the stage's input is a change of the table. */
     boolean isChange(byte[] bytes, int offset, int length);
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.journal;
 
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
@@ -51,9 +52,9 @@ public final class LogScan<T> {
     private final Visitor<T> visitor;
     private final PartAssembler parts = new PartAssembler();
 
-    private LogScan(Ports ports, Partition partition, WireFormat<T> format, Visitor<T> visitor) {
-        this.log = ports.log();
-        this.backoff = new Backoff(ports.loop());
+    private LogScan(Loop loop, Log log, Partition partition, WireFormat<T> format, Visitor<T> visitor) {
+        this.log = log;
+        this.backoff = new Backoff(loop);
         this.partition = partition;
         this.format = format;
         this.visitor = visitor;
@@ -61,7 +62,12 @@ public final class LogScan<T> {
 
     public static <T> void start(
             Ports ports, Partition partition, WireFormat<T> format, long offset, Visitor<T> visitor) {
-        new LogScan<>(ports, partition, format, visitor).readFrom(offset);
+        start(ports.loop(), ports.log(), partition, format, offset, visitor);
+    }
+
+    public static <T> void start(
+            Loop loop, Log log, Partition partition, WireFormat<T> format, long offset, Visitor<T> visitor) {
+        new LogScan<>(loop, log, partition, format, visitor).readFrom(offset);
     }
 
     private void readFrom(long offset) {

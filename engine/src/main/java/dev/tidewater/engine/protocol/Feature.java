@@ -105,6 +105,12 @@ public enum Feature {
     /** The control log and savepoints hold the schema ids that each output's keys are written with. An older build would forget them. */
     RECORDED_KEY_IDS(2),
 
+    /**
+     * A new stage whose keys have several spellings is re-keyed or checked. An older build would find its state by the senders' bytes, or
+     * refuse the job.
+     */
+    KEY_LAYOUTS(3),
+
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),
 

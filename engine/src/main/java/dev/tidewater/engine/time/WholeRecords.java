@@ -1,5 +1,7 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.api.spi.SentRecord;
+import java.util.Arrays;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Header;
@@ -30,6 +32,22 @@ public final class WholeRecords {
                 PreloadOffsets.kafkaOffset(offset),
                 records.timestamps()[index],
                 headers);
+    }
+
+    /** The record must have a key. */
+    public static SentRecord asSent(Partition partition, Records records, int index, int call) {
+        long offset = records.offsets()[index];
+        int key = records.keyStarts()[index];
+        int value = records.valueStarts()[index];
+        int valueLength = records.valueLengths()[index];
+        return new SentRecord(
+                PreloadOffsets.kafkaPartition(partition.index(), offset),
+                PreloadOffsets.kafkaOffset(offset),
+                records.timestamps()[index],
+                OutputRecords.headersOf(records, index, OutputRecords.MAX_INPUT_HEADERS),
+                Arrays.copyOfRange(records.data(), key, key + records.keyLengths()[index]),
+                valueLength < 0 ? null : Arrays.copyOfRange(records.data(), value, value + valueLength),
+                call);
     }
 
     /** A null value is left to the codec here, as in any output. */

@@ -1,5 +1,6 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.node.document.CheckResult;
 import dev.tidewater.node.host.Services;
@@ -56,6 +57,9 @@ final class CheckCommand implements Callable<Integer> {
     private @Nullable Short replicas;
 
     @Mixin
+    private KeyBytesOption keyBytes;
+
+    @Mixin
     private Output output;
 
     private final List<String> objections = new ArrayList<>();
@@ -66,7 +70,7 @@ final class CheckCommand implements Callable<Integer> {
         OptionalInt partitionCount = positive("--partitions", partitions);
         OptionalInt replicaCount = positive("--replicas", replicas);
         LoadedJob loaded = Jobs.load(
-                code.toChoice(names.name(), Inheritance.NONE).withTopicPrefix(names.topicPrefix()), Path.of(""));
+                code.toChoice(names.name(), keyBytes.addTo(Inheritance.NONE)).withTopicPrefix(names.topicPrefix()), Path.of("")).laidOutBy(KeyLayouts.OF_NEW_JOB);
         try {
             KafkaCheck.Findings found = Services.checkKafka(
                     new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)), loaded, partitionCount, replicaCount);

@@ -1,5 +1,7 @@
 package dev.tidewater.node.cli;
 
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.TopicOffsets;
@@ -157,6 +159,9 @@ final class ImportCommand implements Runnable {
     private Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
 
     @Mixin
+    private KeyBytesOption keyBytes;
+
+    @Mixin
     private Output output;
 
     @Override
@@ -164,11 +169,11 @@ final class ImportCommand implements Runnable {
         if (files.isEmpty() == (generator == null)) {
             throw new ProblemException("give either files or a --generator");
         }
-        LoadedJob job = Jobs.load(code.toChoice(Optional.empty(), Inheritance.NONE), Path.of(""));
+        LoadedJob loaded = Jobs.load(code.toChoice(Optional.empty(), keyBytes.addTo(Inheritance.NONE)), Path.of(""));
+        ExportFiles given = new ExportFiles(files, Set.copyOf(undeclared));
+        LoadedJob job = KeyLayouts.matterTo(loaded.job()) ? loaded.laidOutBy(given.keyLayouts()) : loaded;
         Import.Plan plan = plan(job);
-        Import.Source source = generator == null
-                ? new ExportFiles(files, Set.copyOf(undeclared))
-                : GeneratedState.load(generator, job.loader(), arguments);
+        Import.Source source = generator == null ? given : GeneratedState.load(generator, job.loader(), arguments);
         long startNanos = System.nanoTime();
         try (OpenStore opened = Services.openStore(store)) {
             StartPositions positions = positions(plan, source);
@@ -254,6 +259,7 @@ final class ImportCommand implements Runnable {
             }
             given.put(Objects.requireNonNullElse(count.group(1), ""), Integer.valueOf(count.group(2)));
         }
+        Map.copyOf(given).forEach((stage, count) -> given.putIfAbsent(KeyLayout.frontOf(stage), count));
         return stages.stream()
                 .map(stage -> Optional.ofNullable(given.getOrDefault(stage, given.get("")))
                         .orElseThrow(() -> new ProblemException("--partitions has no number for stage " + stage)))

@@ -150,6 +150,9 @@ final class JobOptions {
     @Option(names = "--drop", paramLabel = "STAGE", description = DROP)
     private List<String> drops = List.of();
 
+    @Mixin
+    private KeyBytesOption keyBytes;
+
     static SavepointId savepointId(String text) {
         try {
             return new SavepointId(text);
@@ -169,7 +172,7 @@ final class JobOptions {
         requireSavepointIf(skipCheck, "--skip-savepoint-check");
         JobChoice choice = code.toChoice(
                 names.name(),
-                new Inheritance(
+                keyBytes.addTo(new Inheritance(
                         Optional.ofNullable(savepoint).map(id -> savepointId(id).text()),
                         freshInput,
                         Optional.of(sameInput),
@@ -182,7 +185,7 @@ final class JobOptions {
                         Optional.of(untried),
                         Optional.of(sameFields),
                         Optional.of(topicsWithOldRows).filter(topics -> !topics.isEmpty()),
-                        StageOptions.of(graphVersion, drops, starts).ifAny()));
+                        StageOptions.of(graphVersion, drops, starts).ifAny())));
 
         return choice.withTopicPrefix(names.topicPrefix());
     }

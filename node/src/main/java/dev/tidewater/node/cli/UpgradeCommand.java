@@ -64,6 +64,9 @@ final class UpgradeCommand implements Runnable {
     private boolean noSavepoint;
 
     @Mixin
+    private KeyBytesOption keyBytes;
+
+    @Mixin
     private Output output;
 
     @Override
@@ -71,7 +74,7 @@ final class UpgradeCommand implements Runnable {
         long startNanos = System.nanoTime();
         JobChoice choice = code.toChoice(
                 Optional.empty(),
-                new Inheritance(
+                keyBytes.addTo(new Inheritance(
                         Optional.empty(),
                         false,
                         Optional.empty(),
@@ -84,7 +87,7 @@ final class UpgradeCommand implements Runnable {
                         Optional.of(untried),
                         Optional.of(sameFields),
                         Optional.empty(),
-                        StageOptions.of(0, drops, starts).ifAny()));
+                        StageOptions.of(0, drops, starts).ifAny())));
         if (dryRun) {
             UpgradePreview preview = new LocalCluster(directory).previewUpgrade(choice);
             output.print(preview, () -> preview.describe() + "Nothing has changed.\n");

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.NativeCompression;
 import dev.tidewater.adapters.kafka.OutputChanges;
@@ -69,7 +70,6 @@ public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int EXIT_CRASHED = 70;
 
-    private final NodeConfig config;
     private final Defences defences;
     private final ObjectStore store;
     private final ApiServer api;
@@ -78,6 +78,10 @@ public final class Node {
     private final Shutdown shutdown = Shutdown.install();
     private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
     private final Runnable onOutOfMemory;
+    private final TaskPools tasks;
+
+    /** Changes once at most, before the engine starts: see {@link #followKeyLayouts}. */
+    private NodeConfig config;
 
     private Node(NodeConfig config, Optional<Path> ownDirectory, Runnable onOutOfMemory) {
         this.onOutOfMemory = onOutOfMemory;
@@ -93,6 +97,7 @@ public final class Node {
         this.api = bindApi(config, defences);
         this.loop = new EventLoop("engine", this::crash);
         loop.execute(config.loaded()::claimThread);
+        this.tasks = new TaskPools(loop);
         this.monitor = new Monitor(loop, System::nanoTime);
         api.add(monitor.routes());
         api.add(OpenApi.routes(api::routes));
@@ -111,10 +116,11 @@ public final class Node {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory, diskBytes)) {
             Node node = new Node(config, Optional.of(directory), disk::markOutOfMemory);
+            node.followKeyLayouts(Optional.empty());
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
                     : Optional.of(WarmUp.begin(
-                            config.loaded(),
+                            node.config.loaded(),
                             config.store(),
                             node.defences.peers(),
                             directory.resolve(WorkerDirectory.WARM_UP),
@@ -134,6 +140,21 @@ public final class Node {
             Optional<String> consumerGroup) {
         new Node(config, Optional.empty(), () -> {})
                 .control(partitionsOfNewTopics, replicas, scaling, savepoints, levels, consumerGroup);
+    }
+
+    /**
+     * Returns whether the job's stages may have changed.
+     *
+     * @param levelOfNewJob empty for a worker
+     */
+    private boolean followKeyLayouts(Optional<Integer> levelOfNewJob) {
+        if (!KeyLayouts.matterTo(config.job())) {
+            return false;
+        }
+        Services.awaitKafka(config, api::waitsFor);
+        KeyLayouts layouts = Services.awaitKeyLayouts(config, levelOfNewJob, loop, tasks, store, api::waitsFor);
+        config = config.with(config.loaded().laidOutBy(layouts));
+        return true;
     }
 
     private void work(
@@ -235,9 +256,12 @@ public final class Node {
         Orders orders = new Orders(
                 config.loaded().build(),
                 stages.graphVersion(),
-                stages.drops(),
+                KeyLayouts.withFronts(stages.drops()),
                 stages.startsFor(config.job(), config.kafka()));
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
+        if (followKeyLayouts(Optional.of(levels.wanted()))) {
+            Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
+        }
         Optional<Origin> origin = origin();
         boolean isRecovered =
                 config.loaded().choice().inheritance().recoveredJob().isPresent();
@@ -321,7 +345,7 @@ public final class Node {
     private Ports ports(KafkaLog log, TcpNetwork network, Disk disk) {
         // A seed from the clock would be the same in processes that start together.
         SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-        return new Ports(loop, log, network, new TaskPools(loop), disk, store, random);
+        return new Ports(loop, log, network, tasks, disk, store, random);
     }
 
     private TcpNetwork bindNetwork() {

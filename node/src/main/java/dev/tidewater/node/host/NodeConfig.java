@@ -26,6 +26,10 @@ public record NodeConfig(
         String advertisedHost,
         Protection protection) {
 
+    NodeConfig with(LoadedJob other) {
+        return new NodeConfig(other, settings, bootstrap, controllers, store, listen, http, advertisedHost, protection);
+    }
+
     public String jobName() {
         return loaded.name();
     }

@@ -1,5 +1,14 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.adapters.runtime.EventLoop;
+import dev.tidewater.engine.controller.KeyLayoutLookup;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
+import dev.tidewater.node.setup.Inheritance;
+import java.util.concurrent.CompletableFuture;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.adapters.kafka.KafkaLog;
@@ -121,6 +130,38 @@ public final class Services {
 
     static KafkaLog openLog(NodeConfig config, Executor loop) {
         return KafkaLog.connect(config.kafka().clientConfig(), loop);
+    }
+
+    /** Waits until there is a record of how the job finds its keys, or a controller is free to choose. */
+    static KeyLayouts awaitKeyLayouts(
+            NodeConfig config,
+            Optional<Integer> levelOfNewJob,
+            EventLoop loop,
+            Tasks tasks,
+            ObjectStore store,
+            Consumer<Optional<String>> waitsFor) {
+        Inheritance given = config.loaded().choice().inheritance();
+        KeyLayoutLookup lookup = new KeyLayoutLookup(
+                config.loaded().topics(),
+                given.recoveredJob().filter(job -> !given.abandonedJobs().contains(job)),
+                given.savepoint().map(SavepointId::new),
+                levelOfNewJob);
+        AtomicReference<KeyLayouts> found = new AtomicReference<>();
+        try (KafkaLog log = openLog(config, loop)) {
+            await(waitsFor, () -> {
+                CompletableFuture<Result<KeyLayouts>> answer = new CompletableFuture<>();
+                loop.execute(() -> lookup.find(loop, log, tasks, store, answer::complete));
+                return switch (answer.join()) {
+                    case Result.Ok<KeyLayouts>(KeyLayouts layouts) -> {
+                        found.set(layouts);
+                        yield Optional.empty();
+                    }
+                    case Result.Failed<KeyLayouts> failed ->
+                        Optional.of("cannot tell yet how the job finds its keys: " + failed.detail());
+                };
+            });
+        }
+        return Objects.requireNonNull(found.get());
     }
 
     static void awaitController(NodeConfig config, Consumer<Optional<String>> waitsFor) {

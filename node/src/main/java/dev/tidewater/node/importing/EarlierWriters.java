@@ -132,7 +132,8 @@ final class EarlierWriters {
                                     .filter(state -> keeps.test(stage.name(), state.name()))
                                     .toList(),
                             stage.keyFields(),
-                            stage.sides()))
+                            stage.sides(),
+ stage.checksKeys()))
                     .toList();
             laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields()).withPrints(own.prints()));
         }

@@ -170,6 +170,10 @@ public final class Import {
         return stage;
     }
 
+    public Job job() {
+        return plan.job();
+    }
+
     public int threads() {
         return plan.threads();
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -104,6 +105,19 @@ public final class StageLayout {
             throw new IllegalArgumentException("stage " + stage.name() + " has no keys, so it can have no state");
         }
         return idOf(Keys.partition(stage.partitioner(), key, 0, key.length, partitions()));
+    }
+
+    /** A re-keyed stage would never find a key in another spelling than its codec's. */
+    public byte[] asStored(byte[] key) {
+        return stage.keyLayout() == KeyLayout.REKEYED ? respelt(stage.keyCodec(), key) : key;
+    }
+
+    private static <K> byte[] respelt(Codec<K> codec, byte[] key) {
+        try {
+            return codec.encode(codec.decode(key, 0, key.length));
+        } catch (RuntimeException e) {
+            throw new IllegalArgumentException("its key does not suit its codec: " + e.getMessage(), e);
+        }
     }
 
     /** What a join keeps while one of its sides is ahead, if this is the name of some. An export has it as bytes. */

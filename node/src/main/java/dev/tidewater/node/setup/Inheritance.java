@@ -96,7 +96,7 @@ public record Inheritance(
         return stages.orElse(StageOptions.NONE);
     }
 
-    Inheritance with(StageOptions options) {
+    public Inheritance with(StageOptions options) {
         return new Inheritance(
                 savepoint,
                 freshInput,

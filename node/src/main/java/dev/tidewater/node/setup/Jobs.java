@@ -48,9 +48,11 @@ public final class Jobs {
                     Optional.of(name),
                     choice.topicPrefix(),
                     choice.inheritance());
+            Job job = build(provider, parameters);
+            choice.inheritance().stageOptions().requireVouchedStagesIn(job);
             return new LoadedJob(
                     name,
-                    build(provider, parameters),
+                    job,
                     () -> copy(named, urls, parameters),
                     named,
                     Digests.of(jars, parameters),

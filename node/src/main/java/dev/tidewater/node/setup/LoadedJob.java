@@ -1,5 +1,7 @@
 package dev.tidewater.node.setup;
 
+import dev.tidewater.engine.storage.schema.KeyLayouts;
+import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.schema.Code;
@@ -24,6 +26,20 @@ public record LoadedJob(
         boolean allowsWarmUp) {
     /** The job once more, for a warm-up, with the loader of its classes. */
     public record Copy(Job job, ClassLoader loader) {}
+
+    /** The job with the stages that a record gives it. A loaded job has its author's until then. */
+    public LoadedJob laidOutBy(KeyLayouts layouts) {
+        List<String> vouchedFor = choice.inheritance().stageOptions().vouchedStages();
+        Supplier<Copy> copies = () -> {
+            Copy copy = another.get();
+            return new Copy(layouts.applyTo(copy.job(), vouchedFor), copy.loader());
+        };
+        try {
+            return new LoadedJob(name, layouts.applyTo(job, vouchedFor), copies, choice, build, loader, allowsWarmUp);
+        } catch (IllegalArgumentException e) {
+            throw new ProblemException(name + ": " + e.getMessage(), e);
+        }
+    }
 
     public Topics topics() {
         return new Topics(choice.topicPrefix().orElse(Topics.USUAL_PREFIX), name);

@@ -1,5 +1,6 @@
 package dev.tidewater.node.setup;
 
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
@@ -17,20 +18,43 @@ import java.util.TreeMap;
  * @param graphVersion 0 if none was given. It stays with later code, and the rest holds for this code alone
  * @param drops what a change of the graph may drop
  * @param starts each as {@link StartOption} reads it
+ * @param sameKeyBytes the stages whose senders all write a key in the same bytes. Empty if there are none
  */
-public record StageOptions(int graphVersion, List<String> drops, List<String> starts) {
-    public static final StageOptions NONE = new StageOptions(0, List.of(), List.of());
+public record StageOptions(int graphVersion, List<String> drops, List<String> starts, Optional<List<String>> sameKeyBytes) {
+    public static final StageOptions NONE = new StageOptions(0, List.of(), List.of(), Optional.empty());
 
     /** @throws ProblemException if a start is malformed */
     public static StageOptions of(int graphVersion, List<String> drops, List<String> starts) {
         return new StageOptions(
                 graphVersion,
                 drops,
-                StartOption.parseAll(starts).stream().map(StartOption::text).toList());
+                StartOption.parseAll(starts).stream().map(StartOption::text).toList(),
+                Optional.empty());
+    }
+
+    public StageOptions vouchingFor(List<String> stages) {
+        return new StageOptions(graphVersion, drops, starts, Optional.of(stages).filter(names -> !names.isEmpty()));
+    }
+
+    List<String> vouchedStages() {
+        return sameKeyBytes.orElse(List.of());
+    }
+
+    void requireVouchedStagesIn(Job job) {
+        List<String> sources = job.stages().stream()
+                .filter(stage -> !stage.isInternal())
+                .map(Stage::name)
+                .toList();
+        for (String stage : vouchedStages()) {
+            if (!sources.contains(stage)) {
+                throw new ProblemException(
+                        "--same-key-bytes " + stage + ": the stages that read a Kafka topic are " + sources);
+            }
+        }
     }
 
     public StageOptions withGraphVersion(int version) {
-        return new StageOptions(version, drops, starts);
+        return new StageOptions(version, drops, starts, sameKeyBytes);
     }
 
     StageOptions over(StageOptions before) {
@@ -39,7 +63,7 @@ public record StageOptions(int graphVersion, List<String> drops, List<String> st
 
     StageOptions besides(StageOptions running) {
         return new StageOptions(
-                graphVersion, drops.isEmpty() ? running.drops : drops, starts.isEmpty() ? running.starts : starts);
+                graphVersion, drops.isEmpty() ? running.drops : drops, starts.isEmpty() ? running.starts : starts, sameKeyBytes.or(running::sameKeyBytes));
     }
 
     /** Empty if nothing was said, which is also how a {@code cluster.json} of an earlier build reads. */
@@ -72,6 +96,7 @@ public record StageOptions(int graphVersion, List<String> drops, List<String> st
         }
         drops.forEach(name -> arguments.add("--drop=" + name));
         starts.forEach(start -> arguments.add("--start=" + start));
+        vouchedStages().forEach(stage -> arguments.add("--same-key-bytes=" + stage));
         return arguments;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
@@ -66,7 +67,9 @@ final class Export {
             out.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)
                     .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
                     .setRootValueSeparator(null);
-            new Export(savepoint, job.filter(it -> canDecode(it, savepoint)), out).writeAll(new SavedCells(store));
+            KeyLayouts layouts = KeyLayouts.of(savepoint.writers(), false);
+            Optional<Job> codecs = job.map(it -> layouts.applyTo(it, List.of())).filter(it -> canDecode(it, savepoint));
+            new Export(savepoint, codecs, out).writeAll(new SavedCells(store));
         }
     }
 
@@ -121,6 +124,7 @@ final class Export {
         }
         ExportedRulings.write(savepoint, out);
         ExportedSkips.write(savepoint, out);
+        ExportedKeys.write(savepoint, out);
         end();
         for (Checkpoint part : savepoint.parts()) {
             Savepoint.Place place = savepoint.placeOf(part);

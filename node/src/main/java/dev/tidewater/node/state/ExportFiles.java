@@ -1,5 +1,9 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.engine.storage.schema.KeyLayouts;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -88,6 +92,23 @@ public final class ExportFiles implements Import.Source {
     public ExportFiles(List<Path> files, Set<String> undeclared) {
         this.undeclared = undeclared;
         this.files = files;
+    }
+
+    /** Those of the first export that begins a file. State from anywhere else is for a new job, and gets the bytes of its codecs. */
+    public KeyLayouts keyLayouts() {
+        // A pipe can be read only once.
+        for (Path file : files.stream().filter(Files::isRegularFile).toList()) {
+            try (BufferedReader in = new BufferedReader(new InputStreamReader(open(file), UTF_8))) {
+                byte[] first = Objects.requireNonNullElse(in.readLine(), "").getBytes(UTF_8);
+                ExportLine line = ExportLine.of(JsonTree.parse(first, 0, first.length));
+                if (line.text("type").equals("savepoint")) {
+                    return ExportedKeys.read(line, writersIn(line));
+                }
+            } catch (IOException | IllegalArgumentException _) {
+                // The import says what is wrong when it comes to that line.
+            }
+        }
+        return KeyLayouts.OF_NEW_JOB;
     }
 
     /** Where the files' ranges say to start. It must be asked for before they are read, and can be used after. */
@@ -230,7 +251,7 @@ public final class ExportFiles implements Import.Source {
         String type = line.text("type");
         switch (type) {
             case "savepoint" -> {
-                readHeader(line, origin);
+                readHeader(line, origin, into);
                 readOutputSizes(line);
                 skips.read(line, origin);
                 if (ranges != null) {
@@ -252,7 +273,7 @@ public final class ExportFiles implements Import.Source {
                     exported = true;
                 }
                 StageLayout stage = into.stage(line.text("stage"));
-                byte[] key = bytesOf(line, "key", stage.stage().keyCodec());
+                byte[] key = stage.asStored(bytesOf(line, "key", stage.stage().keyCodec()));
                 int partition = stage.partitionOf(key);
                 if (into.takes(stage, partition, key)) {
                     Optional<Cell> cell = type.equals("timer")
@@ -268,7 +289,7 @@ public final class ExportFiles implements Import.Source {
         return Optional.empty();
     }
 
-    private void readHeader(ExportLine line, long origin) {
+    private void readHeader(ExportLine line, long origin, Import into) {
         if (line.number("format") != Export.FORMAT) {
             throw new IllegalArgumentException("the export has format " + line.number("format")
                     + ", but this build reads format " + Export.FORMAT);
@@ -277,10 +298,17 @@ public final class ExportFiles implements Import.Source {
             throw new IllegalArgumentException(
                     "the export was made without its job's code; export it again with --jar or --job");
         }
-        if (line.fields().get("writers") instanceof List<?> listed) {
-            writers.put(origin, listed.stream().map(ExportFiles::writerOf).toList());
-        }
+        List<JobSchema> own = writersIn(line);
+        writers.put(origin, own);
+        KeyLayouts layouts = ExportedKeys.read(line, own);
+        into.job().stages().forEach(stage -> ExportedKeys.requireFollowed(layouts, stage));
         unendedExports.incrementAndGet();
+    }
+
+    private static List<JobSchema> writersIn(ExportLine header) {
+        return header.fields().get("writers") instanceof List<?> listed
+                ? listed.stream().map(ExportFiles::writerOf).toList()
+                : List.of();
     }
 
     private static JobSchema writerOf(@Nullable Object text) {

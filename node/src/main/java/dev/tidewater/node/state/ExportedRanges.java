@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
@@ -63,6 +64,12 @@ final class ExportedRanges implements StartPositions {
             throw new IllegalArgumentException(
                     "stage %s is to have %d partitions, so it has no partition %d. Give --partitions as the export has them"
                             .formatted(stage.stage().name(), stage.partitions(), partition));
+        }
+        if (stage.stage().keyLayout() == KeyLayout.REKEYED
+                && !line.text("topic").equals(stage.stage().input())) {
+            throw new IllegalArgumentException(
+                    "this range has read its topic itself, but stage %1$s is to be re-keyed. Give --start a file of offsets, or keep the senders' bytes with --same-key-bytes %1$s"
+                            .formatted(stage.stage().name()));
         }
         if (line.optionalNumber("grown_to").isPresent()) {
             throw new IllegalArgumentException(

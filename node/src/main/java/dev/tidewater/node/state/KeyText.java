@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeyLayout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -48,12 +49,19 @@ final class KeyText {
             return toBytes(codec, typed);
         }
         requireDecodable(codec, typed, "");
-        return typed;
+        return respelt(stage, typed);
     }
 
-    /** Runs no codec of the job's, which could take what a reader types for a huge length and end this node. */
+    /** Runs no codec of the job's own, which could take what a reader types for a huge length and end this node. */
     static byte[] toKeyOfView(Stage<?, ?> stage, byte[] typed) {
-        return PARSERS.containsKey(stage.keyCodec()) ? toBytes(stage.keyCodec(), typed) : typed;
+        return PARSERS.containsKey(stage.keyCodec()) ? toBytes(stage.keyCodec(), typed) : respelt(stage, typed);
+    }
+
+    /** A stage that knows a key in one spelling can be asked in any, as far as its codec is safe to run. */
+    static byte[] respelt(Stage<?, ?> stage, byte[] key) {
+        return stage.keyLayout() != KeyLayout.SENDERS_BYTES && ReadersBytes.areSafeFor(stage.keyCodec())
+                ? toBytes(stage.keyCodec(), key)
+                : key;
     }
 
     /** Refuses the digits of a number where its bytes are wanted, if it can tell. */

@@ -72,7 +72,7 @@ public final class StateRoutes {
             return KeyText.toKeyOfView(stage, given);
         }
         KeyText.requireRawKey(stage, given);
-        return given;
+        return KeyText.respelt(stage, given);
     }
 
     private Response read(Request request) {
@@ -191,7 +191,7 @@ public final class StateRoutes {
     /** A stage need be named only if more than one could be meant. */
     private Stage<?, ?> stageFor(Optional<String> stageName, Optional<String> stateName) {
         List<Stage<?, ?>> named = job.stages().stream()
-                .filter(stage -> stage.partitioner() != Partitioner.NONE)
+                .filter(stage -> stage.partitioner() != Partitioner.NONE && !stage.isFront())
                 .filter(stage -> stageName.map(stage.name()::equals).orElse(true))
                 .toList();
         List<Stage<?, ?>> fitting = named.stream()

@@ -21,6 +21,8 @@ enum SimulatedJob {
     PARTS(LedgerSimulation::ofParts),
     /** A job that reads where its events came from, and writes headers and tombstones among upserts. */
     WHOLE_RECORDS(MirrorSimulation::new),
+    /** Senders spell a key in two ways, which lie in different partitions. */
+    SPELLINGS(SpellingsSimulation::new),
     /** The ledger's workers keep dying with a saved working set, and the journal is slower to read than the runs. */
     WORKING_SETS(LedgerSimulation::ofWorkingSets),
     /** The ledger is rescaled often, and its state is copied at a slow fixed rate. */

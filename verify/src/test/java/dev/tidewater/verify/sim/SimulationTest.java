@@ -105,6 +105,15 @@ class SimulationTest {
     }
 
     @Test
+    void allSpellingsOfAKeyShareItsStateAndItsTombstone() {
+        Campaign campaign = Campaign.run(SimulatedJob.SPELLINGS, 1, 50, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
     void headersAndTombstonesComeOnceAndInTheirKeysOrder() {
         Campaign campaign = Campaign.run(SimulatedJob.WHOLE_RECORDS, 1, 50, CORES, _ -> {});
 

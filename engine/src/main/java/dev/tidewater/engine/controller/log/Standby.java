@@ -62,7 +62,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
     private final Ports ports;
     private final Settings settings;
     private final Partition log;
-    private final long startOffset;
+    private final RecordOrder order;
     private final Obstacle obstacle;
     private final Heir heir;
     private final Consumer<Optional<String>> onTrouble;
@@ -71,12 +71,6 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
     /** Differs from one standby to the next, so that they seldom claim together. */
     private final long patienceNanos;
-
-    private long generation = NONE;
-    private long nextNumber;
-
-    /** Whether the log starts with a part of a record whose other parts are yet to be read. */
-    private boolean awaitsHead;
 
     private Optional<Address> leader = Optional.empty();
 
@@ -106,7 +100,7 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         this.ports = ports;
         this.settings = settings;
         this.log = log;
-        this.startOffset = startOffset;
+        this.order = new RecordOrder(startOffset);
         this.obstacle = obstacle;
         this.heir = heir;
         heir.unanswered().follow(state);
@@ -157,40 +151,25 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
 
     @Override
     public boolean onRecord(long offset, ControlRecord record) {
-        switch (record) {
-            case ControlRecord.Claim(Address claimant) -> {
-                if (startOffset > 0 && generation == NONE) {
-                    return refuse(HEADLESS);
+        return switch (order.judge(offset, record)) {
+            case HEADLESS -> refuse(HEADLESS);
+            case AFTER_A_LOSS -> refuse("has lost a record that Kafka had acknowledged; check the brokers");
+            case IGNORED -> true;
+            case COUNTS -> {
+                if (record instanceof ControlRecord.Claim(Address claimant)) {
+                    onClaim(claimant);
+                } else if (record instanceof ControlRecord.Batch batch) {
+                    replay(batch);
                 }
-                generation = offset;
-                leader = Optional.of(claimant);
-                leaderHeardNanos = ports.loop().nanos();
-                nextNumber = 1;
-                heir.unanswered().waitAfresh();
-                heir.unreached().note(List.of());
                 waitAfresh();
+                yield true;
             }
-
-            case ControlRecord.Probe _ -> {}
-            case ControlRecord.Part part -> {
-                awaitsHead |= offset == startOffset;
-                if (part.writer() == generation) {
-                    waitAfresh();
-                }
-            }
-            // What lies among the parts of a record that counted is a late copy, or a deposed leader's.
-            case ControlRecord.Batch _ when awaitsHead && offset > startOffset -> {}
-            case ControlRecord.Batch batch -> {
-                awaitsHead = false;
-                return replay(batch);
-            }
-        }
-        return true;
+        };
     }
 
     @Override
     public boolean onProgress(long nextOffset, long endOffset) {
-        if (awaitsHead) {
+        if (order.awaitsHead()) {
             return nextOffset < endOffset || refuse(HEADLESS);
         }
         boolean hasReadItsClaim = claimOffset != NONE && nextOffset > claimOffset;
@@ -200,8 +179,8 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         onTrouble.accept(unfitness.map(why -> Client.REFUSES + ": " + why));
         pace.endRead();
         if (hasReadItsClaim) {
-            if (generation == claimOffset && unfitness.isEmpty()) {
-                heir.lead(log, state, generation);
+            if (order.generation() == claimOffset && unfitness.isEmpty()) {
+                heir.lead(log, state, claimOffset);
                 return false;
             }
             claiming = false;
@@ -263,35 +242,24 @@ public final class Standby implements LogScan.Visitor<ControlRecord> {
         start(ports, settings, log, obstacle, heir, onTrouble);
     }
 
-    /** Returns whether to go on. */
-    private boolean replay(ControlRecord.Batch batch) {
-        if (generation == NONE) {
-            // The log is only ever trimmed to a restatement that counted.
-            if (batch.events().isEmpty() || !(batch.events().getFirst() instanceof ControlEvent.Restated)) {
-                return refuse(HEADLESS);
-            }
-            generation = batch.generation();
-            nextNumber = batch.number();
+    private void onClaim(Address claimant) {
+        leader = Optional.of(claimant);
+        leaderHeardNanos = ports.loop().nanos();
+        heir.unanswered().waitAfresh();
+        heir.unreached().note(List.of());
+    }
+
+    private void replay(ControlRecord.Batch batch) {
+        leader = batch.leader().or(() -> leader);
+        leaderHeardNanos = ports.loop().nanos();
+        obstacle.clear();
+        pace.onRecord(ports.loop().nanos() - quietSinceNanos);
+        if (ports.loop().nanos() - quietSinceNanos > settings.failureTimeout().toNanos()) {
+            heir.unanswered().waitAfresh();
         }
-        if (batch.generation() == generation && batch.number() > nextNumber) {
-            return refuse("has lost a record that Kafka had acknowledged; check the brokers");
-        }
-        if (batch.generation() == generation && batch.number() == nextNumber) {
-            nextNumber++;
-            leader = batch.leader().or(() -> leader);
-            leaderHeardNanos = ports.loop().nanos();
-            obstacle.clear();
-            pace.onRecord(ports.loop().nanos() - quietSinceNanos);
-            if (ports.loop().nanos() - quietSinceNanos
-                    > settings.failureTimeout().toNanos()) {
-                heir.unanswered().waitAfresh();
-            }
-            heir.unanswered().noteWhetherLeaderIsAlone(batch.alone());
-            heir.unreached().note(batch.unreached());
-            waitAfresh();
-            batch.events().forEach(state::apply);
-        }
-        return true;
+        heir.unanswered().noteWhetherLeaderIsAlone(batch.alone());
+        heir.unreached().note(batch.unreached());
+        batch.events().forEach(state::apply);
     }
 
     private void lookForLeader() {

@@ -120,7 +120,7 @@ public final class ControlCopies {
         context.ports().loop().schedule(context.settings().failureTimeout(), this::copyIfDue);
     }
 
-    static Optional<ControlEvent.Restated> readLatest(ObjectStore store, String instance) throws IOException {
+    public static Optional<ControlEvent.Restated> readLatest(ObjectStore store, String instance) throws IOException {
         SortedMap<String, Long> copies = store.sizes(prefixOf(instance));
         if (copies.isEmpty()) {
             return Optional.empty();

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.schema;
 
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
@@ -43,6 +44,7 @@ public record JobSchema(
      * @param records the values in its input, if that is an internal topic
      * @param keyFields those of its keys, if the job's own codec writes them and describes them
      * @param sides which stages feed which side, if its records are those of a join
+     * @param checksKeys whether its layout is {@link KeyLayout#CHECKED}. A stage that is re-keyed shows that by its front
      */
     public record StageSchema(
             @Field(1) String name,
@@ -51,20 +53,31 @@ public record JobSchema(
             @Field(4) Optional<Formats> records,
             @Field(5) List<StateSchema> states,
             @Field(value = 6, optional = true) String keyFields,
-            @Field(value = 7, optional = true) String sides) {
+            @Field(value = 7, optional = true) String sides,
+            @Field(value = 950, optional = true) boolean checksKeys) {
+        public StageSchema(
+                String name,
+                String wiring,
+                String keyFormat,
+                Optional<Formats> records,
+                List<StateSchema> states,
+                String keyFields,
+                String sides) {
+            this(name, wiring, keyFormat, records, states, keyFields, sides, false);
+        }
 
         /** What it would have been on another topic. */
         StageSchema reading(Optional<String> topic) {
             String moved = topic.map(
                             other -> SOURCE.matcher(wiring).replaceFirst("reads " + other + " partitioned by $2"))
                     .orElse(wiring);
-            return new StageSchema(name, moved, keyFormat, records, states, keyFields, sides);
+            return new StageSchema(name, moved, keyFormat, records, states, keyFields, sides, checksKeys);
         }
 
         /** What it would have been with an onTimer(...) that it never used. */
         StageSchema withTimers() {
             return new StageSchema(
-                    name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states, keyFields, sides);
+                    name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states, keyFields, sides, checksKeys);
         }
     }
 
@@ -324,7 +337,8 @@ public record JobSchema(
                             next.records(),
                             was.map(StageSchema::states).orElse(List.of()),
                             was.orElse(next).keyFields(),
-                            next.sides());
+                            next.sides(),
+ was.orElse(next).checksKeys());
                 })
                 .toList();
         List<CodecPrint> kept = prints.stream()
@@ -417,7 +431,8 @@ public record JobSchema(
                         .sorted(Comparator.comparing(StateSchema::name))
                         .toList(),
                 stage.isInternal() ? fieldsOf(stage.keyCodec()) : "",
-                stage.isInternal() ? sidesOf(stage.valueCodec()) : "");
+                stage.isInternal() ? sidesOf(stage.valueCodec()) : "",
+ stage.keyLayout() == KeyLayout.CHECKED);
     }
 
     private static StateSchema describe(Stage<?, ?> stage, StateSpec spec) {

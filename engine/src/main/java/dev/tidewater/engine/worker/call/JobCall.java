@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -78,7 +79,7 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
+public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements StateAccess.Misses {
@@ -443,6 +444,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 : Optional.of(WholeRecords.read(layout.locate(partition), Objects.requireNonNull(records), index));
     }
 
+    @Override
+    public SentRecord sentRecord(int call) {
+        return WholeRecords.asSent(layout.locate(partition), Objects.requireNonNull(records), index, call);
+    }
+
     /** The exact limit is checked at the end. This only stops a call before it fills the heap. */
     private void limitEmissions() {
         if (emissions.bytes() > 4L * Settings.MAX_EVENT_BYTES) {
@@ -647,6 +653,10 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
+        if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes())) {
+            refusal = KeyCheck.refusal(stage);
+            throw refusal;
+        }
         if (isTooLate(batch)) {
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {

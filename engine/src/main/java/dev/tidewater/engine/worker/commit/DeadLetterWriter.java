@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.commit;
 
+import dev.tidewater.api.spi.SentRecord;
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Log;
@@ -77,6 +80,15 @@ public final class DeadLetterWriter {
         byte[] key = copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
         byte[] value =
                 copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
+        Optional<SentRecord> original = originalIn(value);
+        if (original.isPresent()) {
+            SentRecord sent = original.get();
+            return add(
+                    topic,
+                    new DeadLetter(sent.partition(), sent.offset(), sent.key(), sent.value(), reason)
+                            .withOwnHeaders(sent.headers())
+                            .withTimestamp(sent.timestampMillis()));
+        }
         int source = PreloadOffsets.kafkaPartition(partition.index(), records.offsets()[index]);
         long offset = PreloadOffsets.kafkaOffset(records.offsets()[index]);
         long millis = header > 0 ? Envelope.timestampOf(records, index) : records.timestamps()[index];
@@ -98,6 +110,17 @@ public final class DeadLetterWriter {
                                 Math.max(0, whole.valueBytes() - header),
                                 Optional.empty(),
                                 millis));
+    }
+
+    /** A re-keyed stage's letters are those that it would have written on its Kafka topic. A stranger's record has no original. */
+    private Optional<SentRecord> originalIn(byte @Nullable [] value) {
+        try {
+            return stage.keyLayout() == KeyLayout.REKEYED && value != null
+                    ? Optional.of(SentRecord.CODEC.decode(value, 0, value.length))
+                    : Optional.empty();
+        } catch (BadRecordException _) {
+            return Optional.empty();
+        }
     }
 
     private boolean add(@Nullable String topic, DeadLetter letter) {

@@ -1,5 +1,8 @@
 package dev.tidewater.verify.sim.cluster;
 
+import dev.tidewater.engine.controller.KeyLayoutLookup;
+import dev.tidewater.engine.port.Backoff;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.controller.Controller;
@@ -116,7 +119,7 @@ public final class Cluster {
                 .filter(stage -> !stage.isInternal())
                 .forEach(stage -> kafka.grow(stage.input(), scenario.partitions()));
         job.broadcastTables().forEach(table -> kafka.grow(table.topic(), 1));
-        TOPICS.outputsOf(job).forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
+        TOPICS.outputsOf(KeyLayouts.OF_NEW_JOB.applyTo(job, List.of())).forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
         if (scenario.outputClockLagMillis() > 0) {
             job.outputTopics().stream()
                     .flatMap(topic -> kafka.partitions(topic).stream())
@@ -170,25 +173,47 @@ public final class Cluster {
                 machine, ports(machine, machine.workerId() == null ? overheard(machine, endpoint) : endpoint));
         String id = machine.workerId();
         Build build = buildOfEach.map(of -> of.apply(machine)).orElseGet(builds);
-        Job controllersCode = buildOfEach.isPresent() ? build.job() : controllersJob;
-        machine.loop().runAfter(world.dice().uniform(0, 30 * Timeline.MILLIS), () -> {
-            machine.client(
-                    id == null
-                            ? Controller.start(
-                                            ports,
-                                            scenario.settings(),
-                                            TOPICS.job(),
-                                            controllersCode,
-                                            controllerAddresses(),
-                                            origin,
-                                            scaling,
-                                            site,
-                                            levels.ofController(machine))
-                                    .takingSavepoints(savepointSchedule)
-                                    .following(build.orders())
-                                    .client()
-                            : startWorker(machine, id, ports, build));
-        });
+        Job authors = id != null || buildOfEach.isPresent() ? build.job() : controllersJob;
+        Consumer<Job> start = code -> {
+            Build own = new Build(code, build.name(), build.onUnfit(), build.orders());
+            machine.client(id == null ? startController(machine, ports, own) : startWorker(machine, id, ports, own));
+        };
+        machine.loop()
+                .runAfter(
+                        world.dice().uniform(0, 30 * Timeline.MILLIS), () -> layOut(machine, ports, authors, start));
+    }
+
+    /** As a node does before it starts its engine. */
+    private void layOut(Machine machine, Ports ports, Job code, Consumer<Job> then) {
+        if (!KeyLayouts.matterTo(code)) {
+            then.accept(code);
+            return;
+        }
+        KeyLayoutLookup lookup = new KeyLayoutLookup(
+                TOPICS,
+                site.recoveredJob(),
+                origin.map(Origin::savepoint),
+                Optional.of(levels.ofController(machine).wanted()).filter(_ -> machine.workerId() == null));
+        new Backoff(ports.loop())
+                .<KeyLayouts>persist(
+                        answer -> lookup.find(ports.loop(), ports.log(), ports.tasks(), ports.store(), answer),
+                        layouts -> then.accept(layouts.applyTo(code, List.of())));
+    }
+
+    private Client startController(Machine machine, Ports ports, Build build) {
+        return Controller.start(
+                        ports,
+                        scenario.settings(),
+                        TOPICS.job(),
+                        build.job(),
+                        controllerAddresses(),
+                        origin,
+                        scaling,
+                        site,
+                        levels.ofController(machine))
+                .takingSavepoints(savepointSchedule)
+                .following(build.orders())
+                .client();
     }
 
     /** For the controllers that boot from now on. */
