@@ -2,18 +2,19 @@ package dev.tidewater.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.Parameters;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
-import dev.tidewater.examples.billing.Billing;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -42,7 +43,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BundledSavepointsTest {
     private static final String FIRST_RELEASE = "938f2d33";
-    private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0");
+    private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0", "9d552cb60");
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
     private static final Map<String, String> ADDED_IN =
             Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0");
@@ -68,13 +69,19 @@ class BundledSavepointsTest {
         JobSchema schema = JobSchema.of(job, List.of()).withSameFields(vouchedFor(release, provider.name()));
         JobHarness harness = new JobHarness(jobs, Disruption.NONE, PARTITIONS, (store, log) -> {
             SavepointId id = unpack(release + "/" + provider.name() + ".zip", store);
+            // A savepoint does not hold a broadcast table.
+            for (BroadcastTable<?, ?> table : job.broadcastTables()) {
+                for (String line : lines("inputs/" + table.topic() + ".after.tsv")) {
+                    String[] row = line.split("\t", 2);
+                    log.add(
+                            new Partition(table.topic(), 0),
+                            Codecs.STRING.encode(row[0]),
+                            Codecs.STRING.encode(row[1]));
+                }
+            }
             return Optional.of(new Origin(id, schema, true, Assertions::fail).allowingRepeats());
         });
 
-        if (provider instanceof Billing) {
-            // A savepoint does not hold a broadcast table.
-            sendTheRest(Billing.TARIFFS.topic(), harness);
-        }
         harness.atOnce(() -> job.stages().stream()
                 .filter(stage -> !stage.isInternal())
                 .map(Stage::input)

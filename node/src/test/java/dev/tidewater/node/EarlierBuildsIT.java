@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +20,10 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The metering job goes on from what earlier releases really left. The README beside those files says how they were made. */
+/** Bundled jobs go on from what earlier releases really left. The README beside those files says how they were made. */
 class EarlierBuildsIT {
     private static final Path FILES = Run.HOME.resolve("examples/src/test/resources/earlier-builds");
 
@@ -75,15 +78,71 @@ class EarlierBuildsIT {
         }
     }
 
-    private static void assertGoesOn(TestCluster cluster, List<String> earlierNotices) throws Exception {
-        StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+    /** Billing has a join as of event time, a broadcast table and corrected windows. Orders has a plain join. */
+    @ParameterizedTest
+    @CsvSource({
+        "billing, billing-usage, billing-invoices billing-revenue billing-unbilled",
+        "orders, shop.public.customers shop.public.orders, named-orders"
+    })
+    void soAreJobsOf9d552cb60AtFeatureLevel2(String job, String inputs, String outputs) throws Exception {
+        unpack("9d552cb60/stopped-" + job + ".zip", directory);
+        Endpoint address = Endpoint.reserve();
+        StockKafka kafka = new StockKafka(address.toString());
+        try (Run _ = Run.tidewater(
+                        "broker",
+                        "--dir=" + directory.resolve("kafka"),
+                        "--port=" + address.port(),
+                        "--controller-port=" + Endpoint.reserve().port(),
+                        "--set=log.retention.ms=-1");
+                TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            await().atMost(Run.PATIENCE).until(address::acceptsConnections);
+            cluster.upCold(
+                            "--job=" + job,
+                            "--bootstrap=" + address,
+                            "--store=" + directory.resolve("store"),
+                            "--workers=2",
+                            "--partitions=2",
+                            "--worker-heap=256m",
+                            "--feature-level=2")
+                    .succeeds();
+            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 2 to 3");
+
+            for (String topic : inputs.split(" ", -1)) {
+                sendTheRest(kafka, topic, Files.readAllLines(FILES.resolve("inputs/" + topic + ".before.tsv")));
+            }
+
+            List<String> expected = new ArrayList<>(Files.readAllLines(directory.resolve("published.tsv")));
+            expected.addAll(Files.readAllLines(FILES.resolve("results/" + job + ".tsv")));
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() -> assertThat(Stream.of(outputs.split(" ", -1))
+                                    .flatMap(topic -> kafka.read(topic).stream())
+                                    .map(EarlierBuildsIT::lineOf))
+                            .containsExactlyInAnyOrderElementsOf(expected));
+            cluster.awaitStatus(status -> status.problems().isEmpty());
+        }
+    }
+
+    /** @param leftOut the billing job knows a repeat for only thirty days, and these files get older */
+    private static void sendTheRest(StockKafka kafka, String topic, List<String> leftOut) throws Exception {
         try (var producer = kafka.producer()) {
-            for (String line : Files.readAllLines(FILES.resolve("inputs/readings.after.tsv"))) {
-                String[] event = line.split("\t", 2);
-                producer.send(new ProducerRecord<>("readings", event[0].getBytes(UTF_8), event[1].getBytes(UTF_8)))
-                        .get();
+            for (String line : Files.readAllLines(FILES.resolve("inputs/" + topic + ".after.tsv"))) {
+                if (!leftOut.contains(line)) {
+                    String[] event = line.split("\t", 2);
+                    producer.send(new ProducerRecord<>(topic, event[0].getBytes(UTF_8), event[1].getBytes(UTF_8)))
+                            .get();
+                }
             }
         }
+    }
+
+    private static String lineOf(ConsumerRecord<byte[], byte[]> record) {
+        String value = record.value() == null ? "" : new String(record.value(), UTF_8);
+        return String.join("\t", record.topic(), new String(record.key(), UTF_8), value);
+    }
+
+    private static void assertGoesOn(TestCluster cluster, List<String> earlierNotices) throws Exception {
+        StockKafka kafka = new StockKafka(cluster.status().bootstrap());
+        sendTheRest(kafka, "readings", List.of());
         List<String> expected = new ArrayList<>(earlierNotices);
         expected.addAll(Files.readAllLines(FILES.resolve("results/metering.tsv")));
         await().atMost(Run.PATIENCE)
@@ -96,8 +155,7 @@ class EarlierBuildsIT {
         Map<String, ConsumerRecord<byte[], byte[]>> usage = new HashMap<>();
         kafka.read("usage").forEach(record -> usage.put(new String(record.key(), UTF_8), record));
         return Stream.concat(kafka.read("notices").stream(), usage.values().stream())
-                .map(record -> String.join(
-                        "\t", record.topic(), new String(record.key(), UTF_8), new String(record.value(), UTF_8)))
+                .map(EarlierBuildsIT::lineOf)
                 .toList();
     }
 

@@ -46,7 +46,7 @@ class OldSavepointsTest {
     private static final List<String> JOINS = List.of("near", "as-of");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60"})
     void aRestoredJobAnswersAsTheReleaseThatSavedItWentOnTo(String release) throws IOException, URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
@@ -61,7 +61,7 @@ class OldSavepointsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60"})
     void savedTimersFireAndSavedStateExpiresInProcessingTime(String release) throws URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
