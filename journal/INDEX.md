@@ -113,6 +113,7 @@
 - [Leaving a slow machine](decisions/slow-workers.md)
 - [A cache that is a tenth of the state](decisions/small-caches.md)
 - [Small files, purged where the dead bytes are](decisions/small-files.md)
+- [One state for all spellings of a key](decisions/spellings-of-a-key.md)
 - [Going on past a stalled output partition](decisions/stalled-outputs.md)
 - [Work that ends a backlog needs nothing that the backlog has used up](decisions/stalls-and-backlogs.md)
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
@@ -255,7 +256,7 @@
 - [CL10. A serde's closed connection made dead letters](bugs/bug-CL10-serde-outage.md)
 - [CL11. A soft-deleted reference made a record wait for ever](bugs/bug-CL11-avro-deleted-reference.md)
 - [CL12. Two versions of one Avro reference stopped the job](bugs/bug-CL12-two-versions-of-a-reference.md)
-- [CL13. Two spellings of a key have two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
+- [CL13. Two spellings of a key had two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
 - [CL14. An output's keys moved if somebody else registered their new schema](bugs/bug-CL14-key-id-registered-by-others.md)
 - [CL15. The Connect example turned a NULL into its column's default](bugs/bug-CL15-connect-null-as-default.md)
 - [CL2. With named ids, a key's state started afresh under a second id](bugs/bug-CL2-named-ids-split-a-key.md)
@@ -584,6 +585,11 @@
 - [ST1. A spreadsheet's offsets were misread](bugs/bug-ST1-offsets-from-a-spreadsheet.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
+- [SV1. An import connected stages whose watermarks differed](bugs/bug-SV1-import-connects-stages-in-different-times.md)
+- [SV2. An import let a new reader repeat a topic's records](bugs/bug-SV2-import-repeats-through-a-new-reader.md)
+- [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
+- [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
+- [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)

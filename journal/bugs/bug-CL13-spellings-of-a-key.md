@@ -1,23 +1,10 @@
-# CL13. Two spellings of a key have two states in a job's first stage
+# CL13. Two spellings of a key had two states in a job's first stage
 
-**Open.** A first stage finds state by the sender's bytes, so a JSON key whose fields come in another order, or a serde's key under a new schema id, starts afresh. Use `keyBy` for such keys.
+**Fixed.** A stage that starts empty is re-keyed if its key codec has several spellings. Stages that have state keep the layout that they began with.
 
-Found in an outside test of d85756c7. `KeySpellingsTest.aJsonKeyKeepsItsTotalInAnyOrderOfItsFields` shows it.
-
-## The attempt
-`JsonCodec.readsSeveralSchemas` was made true, which puts an internal topic before the first operator. The test then passed, and so did the bundled jobs' tests. It was taken back, since it breaks jobs that are right:
-- The state of every running job with JSON keys would belong to another stage, so the same jar could no longer open its own state or savepoints. `stateThatIsStoredUnderOneIdStaysWhereItIsAndAnotherIdWaits` failed.
-- `Stage` would refuse to build any first stage that has such keys and state, and is written without `Pipeline`.
-- Every event of those jobs would make one more trip through Kafka, even if all their senders spell alike.
-
-Doing that only for new jobs needs the layout to follow the control log. But each node, the test kit and an import build the stages from the jar alone, before they have read anything.
-
-## Why a first stage cannot mend it
-Take the range that reads `{"unit":2,"site":1}`. In one run, every sender spells the key so, and its total must start at 0. In another, a second sender has written `{"site":1,"unit":2}`,
-which Kafka has put in another partition, and the total must go on from there. The range has the same records and the same state in both.
-
-So storing state under the decoded key does not help, and it would strand what is stored under the sender's bytes. Waiting at a key that the job would spell otherwise stops the first run, which is right today.
-Python's `json.dumps` writes only such keys.
-
-## What is left to try
-The control log could hold the forms in which a stage has seen its keys, and a range could wait at a second form. That would turn the wrong total into a question, though the stage's state still could not be merged.
+- **How it showed.** Found in an outside test of d85756c7. A JSON key whose fields came in another order, or a serde's key under a new schema id, started afresh: totals were 10, 10.
+- **Cause.** A first stage found its state by the sender's bytes, and Kafka had put the two spellings in different partitions.
+- **Fix.** See [the decision](../decisions/spellings-of-a-key.md), and [the manual](../../docs/codecs.md#spellings-of-a-key).
+- **Limits.** A stage that began below feature level 3 still goes by the senders' bytes, until it is exported and imported. A function with timers in event time blocks at another spelling.
+- **Test.** `KeySpellingsTest`, `RekeyedStageTest`, `KeyLayoutsTest`, `KeySpellingsIT`, three tests in `ImportedFieldsTest`, and `simulate --job SPELLINGS`.
+- **Cost.** One more trip through Kafka for a re-keyed stage, and one encoding of each key for a checked one that has state. Neither was timed. A node of such a job reads the control log once as it starts.

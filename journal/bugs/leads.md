@@ -20,7 +20,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 
 ## Since d85756c7
 - A dry call takes a pending schema for acceptance.
-- If a savepoint loses both its manifest and a shared file, copying it back does not unblock the job that runs from it.
 - A change of meaning under the same codec still reaches the events that a kept operator holds.
 - [KN5's question](../../docs/time.md#one-wrong-time) may be asked of a sound, sparse backlog that has one straggler.
 - Just after `order-join` goes from arrival to stamps, an event may get a later row.
@@ -28,10 +27,8 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
 - The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
-- `savepoint copy` once ended with a `NullPointerException` on an S3 that was failing.
 - `HeldCorrections.takeOvertaken` reads a moved key's held cells again for each of its new records, as in [WV4](bug-WV4-quadratic-join-after-a-growth.md).
 - After `--recover-job`, an old fallback may need records that have been trimmed from a topic between stages.
-- A restore does not carry standing skips of timers, or of records between stages, so the job blocks there again.
 - librdkafka keeps a record for 300 s, but a job counts one as held up by an outage only within three minutes, and may ask after that.
 - Four runs with an outage of a broker had 1 to 11 events that saw a later broadcast row. The test's sender had probably been blocked after it noted the time.
 - Under a read quota, a backlog of 60 kB records in six partitions caused 2.7 times its size in traffic, and 2.5 times before the fix of RC3. Records of 6 kB caused 1.1 times. Each ran once, with no wrong answer. `BrokerReads.add` takes the last read's fetch size, whatever this read may keep.
@@ -41,6 +38,5 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - With `linger.ms=1000` and a crash, a checker counted 4 results that went back to an earlier row, and 2 on 304bd8cc0. That was not traced.
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
 - A `reset-input` that rewinds over processed records leaves `sentAfterMillis` too late, which may raise a needless question or give a later row.
-- An import may connect exported stages whose watermarks differ, and is not checked for a second reader that takes over an output.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - `journal-lost-with-worker` once suggested `--go-back` for a worker that was still running.

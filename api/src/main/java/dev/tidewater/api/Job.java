@@ -1,13 +1,13 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.spi.KeyLayout;
-import java.util.function.Function;
 import dev.tidewater.api.spi.StoredExpiry;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**

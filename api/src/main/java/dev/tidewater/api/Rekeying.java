@@ -42,8 +42,8 @@ final class Rekeying<K, V> {
     }
 
     private static String topicOf(String stage) {
-        String legal = stage.substring(0, Math.min(stage.length(), MAX_NAME_CHARS))
-                .replaceAll("[^A-Za-z0-9_-]", "-");
+        String legal =
+                stage.substring(0, Math.min(stage.length(), MAX_NAME_CHARS)).replaceAll("[^A-Za-z0-9_-]", "-");
         return legal + (legal.equals(stage) ? "" : "-" + HexFormat.of().toHexDigits(stage.hashCode())) + "-rekeyed";
     }
 
@@ -80,7 +80,8 @@ final class Rekeying<K, V> {
         if (context instanceof SentRecord.Source source) {
             SentRecord sent = source.sentRecord(call == SentRecord.ON_TIME && isLate(context) ? SentRecord.LATE : call);
             // A function that was tried may have changed the key.
-            context.emit(topic, triesRecords() ? whole.keyCodec.decodeInput(sent.key(), 0, sent.key().length) : key, sent);
+            context.emit(
+                    topic, triesRecords() ? whole.keyCodec.decodeInput(sent.key(), 0, sent.key().length) : key, sent);
         }
     }
 
@@ -136,13 +137,15 @@ final class Rekeying<K, V> {
 
         @Override
         public Timers timers() {
-            return sent.call() == SentRecord.LATE ? new LateAtSource(plain.timers(), timestampMillis()) : plain.timers();
+            return sent.call() == SentRecord.LATE
+                    ? new LateAtSource(plain.timers(), timestampMillis())
+                    : plain.timers();
         }
 
         @Override
         public Optional<InputRecord> inputRecord() {
-            List<Header> headers = sent.headers()
-                    .orElseThrow(() -> new BadRecordException("its headers are malformed, or too many"));
+            List<Header> headers =
+                    sent.headers().orElseThrow(() -> new BadRecordException("its headers are malformed, or too many"));
             return Optional.of(
                     new InputRecord(input, sent.partition(), sent.offset(), sent.timestampMillis(), headers));
         }

@@ -1,8 +1,8 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeyUse;
-import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package dev.tidewater.serde;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
@@ -17,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.errors.AuthenticationException;
@@ -78,7 +78,17 @@ public final class SerdeCodec<T> implements Codec<T> {
     /** What the clients of Confluent's and Apicurio's registries throw for an HTTP error. */
     private static final String REGISTRY_ERROR = "RestClientException";
 
-    private static final Set<String> ONE_SPELLING = Stream.of("Boolean", "ByteArray", "ByteBuffer", "Bytes", "Double", "Float", "Integer", "Long", "Short", "String")
+    private static final Set<String> ONE_SPELLING = Stream.of(
+                    "Boolean",
+                    "ByteArray",
+                    "ByteBuffer",
+                    "Bytes",
+                    "Double",
+                    "Float",
+                    "Integer",
+                    "Long",
+                    "Short",
+                    "String")
             .map("org.apache.kafka.common.serialization.%sDeserializer"::formatted)
             .collect(Collectors.toUnmodifiableSet());
 

@@ -1,6 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Counter;
 import dev.tidewater.api.Gauge;
@@ -19,6 +18,7 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.time.SourceTime;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

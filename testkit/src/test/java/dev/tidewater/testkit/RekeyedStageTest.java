@@ -54,7 +54,8 @@ class RekeyedStageTest {
     void spellingsInDifferentPartitionsShareStateThatIsNotDeclaredAndATombstone(Disruption disruption) {
         start(
                 () -> reading().takingTombstones().writing(OUT).process((key, value, context) -> {
-                    context.state(TOTAL).set(value == null ? 0 : context.state(TOTAL).orElse(0L) + value);
+                    context.state(TOTAL)
+                            .set(value == null ? 0 : context.state(TOTAL).orElse(0L) + value);
                     context.emit(OUT, key, "" + context.state(TOTAL).get());
                 }),
                 disruption);
@@ -75,14 +76,20 @@ class RekeyedStageTest {
 
         readings.send(OWN, 1L, 5).send(OTHER, 1L, 6).send(OTHER, 1L, 7, headers);
 
-        assertThat(results()).last().isEqualTo(new InputRecord("readings", partitionOf(OTHER), 1, 7, headers) + " at 7");
+        assertThat(results())
+                .last()
+                .isEqualTo(new InputRecord("readings", partitionOf(OTHER), 1, 7, headers) + " at 7");
     }
 
     @Test
     void aDeadLetterHasTheSendersBytes() {
-        start(() -> reading().deadLetters("rejects").onFailure(OnFailure.DEAD_LETTER).process((_, _, context) -> {
-            throw new IllegalStateException("it was " + context.state(TOTAL).get());
-        }));
+        start(() -> reading()
+                .deadLetters("rejects")
+                .onFailure(OnFailure.DEAD_LETTER)
+                .process((_, _, context) -> {
+                    throw new IllegalStateException(
+                            "it was " + context.state(TOTAL).get());
+                }));
 
         readings.send(OTHER, 7L);
 
@@ -116,7 +123,9 @@ class RekeyedStageTest {
         readings.send(OWN, 1L, 1000).send(OTHER, 2L, 9000).send(OTHER, 3L, 2000);
 
         assertThat(results()).containsExactly("1", "3", "303");
-        assertThat(harness.takeRejects("late")).map(letter -> letter.key(Codecs.STRING)).containsExactly(OTHER);
+        assertThat(harness.takeRejects("late"))
+                .map(letter -> letter.key(Codecs.STRING))
+                .containsExactly(OTHER);
     }
 
     @Test

@@ -182,7 +182,10 @@ final class S3Store implements OpenStore {
                 .overrideConfiguration(within(writes, 0)));
         return call(writes, "list", prefix, () -> {
             SortedMap<String, Long> sizes = new TreeMap<>();
-            pages.contents().forEach(object -> sizes.put(object.key().substring(keyPrefix.length()), object.size()));
+            pages.contents()
+                    .forEach(object -> sizes.put(
+                            object.key().substring(keyPrefix.length()),
+                            Objects.requireNonNull(object.size(), "the listing lacks a size")));
             sizes.remove("");
             return sizes;
         });

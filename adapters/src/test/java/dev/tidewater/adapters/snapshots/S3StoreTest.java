@@ -255,14 +255,44 @@ class S3StoreTest extends OpenStoreContract {
         assertThat(parts).containsExactlyInAnyOrder("1", "2", "2", "2", "2", "2", "3");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"<Key>a</Key>", "<Size>1</Size>"})
+    void aListingThatLacksAFieldIsAFailedCall(String fields) throws IOException {
+        withStub(
+                HttpExchange::close,
+                exchange -> answer(
+                        exchange, 200, "<ListBucketResult><Contents>" + fields + "</Contents></ListBucketResult>"),
+                opened -> assertThatIOException().isThrownBy(() -> opened.sizes("")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 206, 500, 503})
+    void anAnswerThatBreaksOffIsAFailedCall(int status) throws IOException {
+        HttpHandler breaking = exchange -> {
+            exchange.sendResponseHeaders(status, 100);
+            exchange.getResponseBody().write("<List".getBytes(StandardCharsets.UTF_8));
+            exchange.getResponseBody().flush();
+            exchange.close();
+        };
+        withStub(breaking, breaking, opened -> {
+            assertThatIOException().isThrownBy(() -> opened.sizes(""));
+            assertThatIOException().isThrownBy(() -> opened.read("object", 0, 100));
+            assertThatIOException().isThrownBy(() -> opened.copyFrom(opened, "object", "object-copy", 100));
+        });
+    }
+
     private interface StoreUse {
         void run(OpenStore store) throws IOException;
     }
 
     /** The handler gets the requests for the object named "object". */
     private static void withStub(HttpHandler handler, StoreUse use) throws IOException {
+        withStub(handler, exchange -> answer(exchange, 200, "<ListBucketResult/>"), use);
+    }
+
+    private static void withStub(HttpHandler handler, HttpHandler ofListings, StoreUse use) throws IOException {
         HttpServer stub = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/state/object", handler);
-        stub.createContext("/", exchange -> answer(exchange, 200, "<ListBucketResult/>"));
+        stub.createContext("/", ofListings);
         stub.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         stub.start();
         try (OpenStore opened = Stores.open(

@@ -1,6 +1,5 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -11,6 +10,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.Combiner;
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tidewater.api.spi;
 
-import dev.tidewater.api.Counter;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.Counter;
 import dev.tidewater.api.Gauge;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.Output;

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.journal;
 
-import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
@@ -37,6 +37,12 @@ public final class LogScan<T> {
         /** The topic's name is now another's, unless a broker is behind. Returns whether to try again. */
         default boolean onRecreated() {
             return true;
+        }
+
+        /** A read failed, and not because of a trim. Returns whether to try again. */
+        default boolean onFailure(Result.Failed<?> failed) {
+            onTrouble(failed.detail());
+            return failed.fault() != Result.Fault.RECREATED || onRecreated();
         }
 
         /** The next record has been deleted, which ends the scan. */
@@ -76,8 +82,7 @@ public final class LogScan<T> {
                 case Result.Ok<Records>(Records records) -> visit(records);
                 case Result.Failed<Records> failed when failed.fault() == Result.Fault.TRIMMED -> visitor.onTrimmed();
                 case Result.Failed<Records> failed -> {
-                    visitor.onTrouble(failed.detail());
-                    if (failed.fault() != Result.Fault.RECREATED || visitor.onRecreated()) {
+                    if (visitor.onFailure(failed)) {
                         backoff.retry(failed.detail(), () -> readFrom(offset));
                     }
                 }

@@ -111,6 +111,9 @@ public enum Feature {
      */
     KEY_LAYOUTS(3),
 
+    /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
+    SAVED_TIMER_SKIPS(3),
+
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),
 

@@ -1,19 +1,19 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.api.spi.SentRecord;
-import java.util.Arrays;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Header;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

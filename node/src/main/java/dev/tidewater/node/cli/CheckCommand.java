@@ -1,6 +1,5 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.node.document.CheckResult;
 import dev.tidewater.node.host.Services;
@@ -70,7 +69,8 @@ final class CheckCommand implements Callable<Integer> {
         OptionalInt partitionCount = positive("--partitions", partitions);
         OptionalInt replicaCount = positive("--replicas", replicas);
         LoadedJob loaded = Jobs.load(
-                code.toChoice(names.name(), keyBytes.addTo(Inheritance.NONE)).withTopicPrefix(names.topicPrefix()), Path.of("")).laidOutBy(KeyLayouts.OF_NEW_JOB);
+                code.toChoice(names.name(), keyBytes.addTo(Inheritance.NONE)).withTopicPrefix(names.topicPrefix()),
+                Path.of(""));
         try {
             KafkaCheck.Findings found = Services.checkKafka(
                     new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)), loaded, partitionCount, replicaCount);

@@ -1,17 +1,17 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.api.spi.KeyLayout;
-import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.TopicOffsets;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.host.Services;

@@ -1,6 +1,5 @@
 package dev.tidewater.node.host;
 
-import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.NativeCompression;
 import dev.tidewater.adapters.kafka.OutputChanges;
@@ -26,6 +25,7 @@ import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.wire.UnsupportedFormatException;
 import dev.tidewater.engine.worker.CallWatch;
 import dev.tidewater.engine.worker.Worker;

@@ -1,27 +1,28 @@
 package dev.tidewater.node.host;
 
-import dev.tidewater.adapters.runtime.EventLoop;
-import dev.tidewater.engine.controller.KeyLayoutLookup;
-import dev.tidewater.engine.port.ObjectStore;
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.storage.savepoint.SavepointId;
-import dev.tidewater.engine.storage.schema.KeyLayouts;
-import dev.tidewater.node.setup.Inheritance;
-import java.util.concurrent.CompletableFuture;
 import dev.tidewater.adapters.kafka.JobTopicSettings;
 import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.KafkaTopics;
+import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.controller.KeyLayoutLookup;
+import dev.tidewater.engine.controller.log.ControlLogReader;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.LoadedJob;
 import dev.tidewater.node.state.StoredSavepoints;
 import java.io.IOException;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -80,7 +82,24 @@ public final class Services {
     public static KafkaCheck.Findings checkKafka(
             KafkaAccess access, LoadedJob loaded, OptionalInt partitions, OptionalInt replicas) {
         requireReachable(access);
-        return KafkaCheck.run(access.clientConfig(), loaded.topics(), loaded.job(), partitions, replicas);
+        Job job = KeyLayouts.matterTo(loaded.job())
+                ? loaded.laidOutBy(keyLayoutsOf(loaded.topics(), access)).job()
+                : loaded.job();
+        return KafkaCheck.run(access.clientConfig(), loaded.topics(), job, partitions, replicas);
+    }
+
+    /** Those of a new job, unless a control log shows others. The check itself says why one cannot be read. */
+    private static KeyLayouts keyLayoutsOf(Topics topics, KafkaAccess access) {
+        CompletableFuture<Result<Optional<ControlState>>> answer = new CompletableFuture<>();
+        try (EventLoop loop = new EventLoop("check", answer::completeExceptionally);
+                KafkaLog log = KafkaLog.connect(access.clientConfig(), loop)) {
+            loop.execute(() -> ControlLogReader.read(loop, log, topics.control(), answer::complete));
+            return answer.join() instanceof Result.Ok<Optional<ControlState>>(Optional<ControlState> state)
+                    ? state.filter(ControlState::isCreated)
+                            .map(created -> KeyLayoutLookup.recordedIn(created, topics))
+                            .orElse(KeyLayouts.OF_NEW_JOB)
+                    : KeyLayouts.OF_NEW_JOB;
+        }
     }
 
     private static void requireReachable(KafkaAccess access) {

@@ -133,7 +133,7 @@ final class EarlierWriters {
                                     .toList(),
                             stage.keyFields(),
                             stage.sides(),
- stage.checksKeys()))
+                            stage.checksKeys()))
                     .toList();
             laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields()).withPrints(own.prints()));
         }

@@ -30,6 +30,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -40,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 
 /** One shard of an import. Each of its partitions belongs to one lane, which sorts it. Other threads upload its files. */
@@ -229,7 +231,7 @@ public final class Import {
                 EarlierWriters.with(Code.of(plan.job(), "", List.of()).schema(), source.writers(), stages.values());
         List<Savepoint.Input> inputs =
                 stages.values().stream().map(start::inputOf).toList();
-        requireRightRows(source, start);
+        requireSoundGraph(source, start);
         SstSorter.Uploader uploader = upload -> uploads.submit(0, upload::run);
         Map<Integer, List<Checkpoint>> parts = new ConcurrentHashMap<>();
         for (StageLayout stage : stages.values()) {
@@ -272,15 +274,35 @@ public final class Import {
                 source.skipsIn(inputs, name -> start.goesOn(stage(name).stage())));
     }
 
-    private void requireRightRows(Source source, StartPositions start) {
+    private void requireSoundGraph(Source source, StartPositions start) {
         List<String> kept = plan.job().stages().stream()
                 .filter(start::goesOn)
                 .map(Stage::name)
                 .toList();
-        Optional<String> obstacle = GraphDiff.obstacleToImport(plan.job(), kept, source.writers());
+        Optional<String> obstacle = GraphDiff.obstacleToImport(
+                plan.job(),
+                new GraphDiff.Exported(
+                        kept,
+                        source.writers(),
+                        source.outputSizes().stream()
+                                .map(Savepoint.OutputSize::topic)
+                                .toList(),
+                        (one, other) -> watermarksOf(one, start).getMin()
+                                < watermarksOf(other, start).getMax(),
+                        start.given().filter(StartPositions.AtOffsets::earliest).isPresent()));
         if (obstacle.isPresent()) {
             throw new ProblemException("this code cannot go on from the export's offsets: " + obstacle.get());
         }
+    }
+
+    private LongSummaryStatistics watermarksOf(String name, StartPositions start) {
+        StageLayout stage = stage(name);
+        return IntStream.range(0, stage.partitions())
+                .boxed()
+                .flatMap(own -> start.partsOf(stage, own).stream())
+                .flatMapToLong(
+                        part -> LongStream.of(part.watermark(), part.source().watermarkAt(Long.MAX_VALUE)))
+                .summaryStatistics();
     }
 
     /** An export may say what wrote the state that came as bytes. Otherwise an operator must vouch for the code that first uses it. */

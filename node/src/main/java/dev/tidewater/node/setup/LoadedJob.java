@@ -1,10 +1,10 @@
 package dev.tidewater.node.setup;
 
-import dev.tidewater.engine.storage.schema.KeyLayouts;
-import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
+import dev.tidewater.node.problem.ProblemException;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -1,7 +1,7 @@
 package dev.tidewater.node.setup;
 
-import dev.tidewater.api.Stage;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.node.problem.ProblemException;
@@ -20,7 +20,8 @@ import java.util.TreeMap;
  * @param starts each as {@link StartOption} reads it
  * @param sameKeyBytes the stages whose senders all write a key in the same bytes. Empty if there are none
  */
-public record StageOptions(int graphVersion, List<String> drops, List<String> starts, Optional<List<String>> sameKeyBytes) {
+public record StageOptions(
+        int graphVersion, List<String> drops, List<String> starts, Optional<List<String>> sameKeyBytes) {
     public static final StageOptions NONE = new StageOptions(0, List.of(), List.of(), Optional.empty());
 
     /** @throws ProblemException if a start is malformed */
@@ -63,7 +64,10 @@ public record StageOptions(int graphVersion, List<String> drops, List<String> st
 
     StageOptions besides(StageOptions running) {
         return new StageOptions(
-                graphVersion, drops.isEmpty() ? running.drops : drops, starts.isEmpty() ? running.starts : starts, sameKeyBytes.or(running::sameKeyBytes));
+                graphVersion,
+                drops.isEmpty() ? running.drops : drops,
+                starts.isEmpty() ? running.starts : starts,
+                sameKeyBytes.or(running::sameKeyBytes));
     }
 
     /** Empty if nothing was said, which is also how a {@code cluster.json} of an earlier build reads. */

@@ -1,6 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.engine.storage.schema.KeyLayouts;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
@@ -22,6 +21,7 @@ import dev.tidewater.engine.storage.savepoint.SavedCells;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimerHold;

@@ -1,9 +1,7 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.engine.storage.schema.KeyLayouts;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -16,6 +14,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.worker.join.JoinState;
@@ -25,8 +24,10 @@ import dev.tidewater.node.importing.Lanes;
 import dev.tidewater.node.importing.StageLayout;
 import dev.tidewater.node.importing.StartPositions;
 import dev.tidewater.node.problem.ProblemException;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

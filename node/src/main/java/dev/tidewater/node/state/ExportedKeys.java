@@ -54,9 +54,11 @@ final class ExportedKeys {
             return;
         }
         if ((recorded == KeyLayout.REKEYED) != (stage.keyLayout() == KeyLayout.REKEYED)) {
-            throw new IllegalArgumentException("this export's stage " + stage.name() + " was "
-                    + (recorded == KeyLayout.REKEYED ? "" : "not ") + "re-keyed, and the import would lay it out otherwise."
-                    + " Make this line the first of the first file, which must not be a pipe, and import with the exported job's key codec");
+            throw new IllegalArgumentException(
+                    "this export's stage " + stage.name() + " was "
+                            + (recorded == KeyLayout.REKEYED ? "" : "not ")
+                            + "re-keyed, and the import would lay it out otherwise."
+                            + " Make this line the first of the first file, which must not be a pipe, and import with the exported job's key codec");
         }
     }
 

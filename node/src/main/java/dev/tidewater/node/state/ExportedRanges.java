@@ -1,7 +1,7 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;

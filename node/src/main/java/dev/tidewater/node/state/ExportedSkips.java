@@ -22,6 +22,10 @@ final class ExportedSkips {
             if (!input.stage().equals(skip.stage())) {
                 return false;
             }
+            if (skip.timer().isPresent()) {
+                // Only then does the stage surely have as many partitions as it had.
+                return goesOn.test(input.stage());
+            }
             if (topicId.isPresent() && input.topicId().isPresent()) {
                 return topicId.equals(input.topicId());
             }
@@ -56,6 +60,9 @@ final class ExportedSkips {
         }
         out.writeNumberField("partition", skip.partition());
         out.writeNumberField("offset", skip.offset());
+        if (skip.timer().isPresent()) {
+            out.writeStringField("timer", skip.timer().get());
+        }
         out.writeBooleanField("dead_letter", skip.deadLetter());
         out.writeBooleanField("force", skip.force());
         out.writeEndObject();
@@ -81,7 +88,8 @@ final class ExportedSkips {
                         line.count("partition"),
                         line.number("offset"),
                         line.optionalFlag("dead_letter").orElse(false),
-                        line.optionalFlag("force").orElse(false)),
+                        line.optionalFlag("force").orElse(false),
+                        line.optionalText("timer")),
                 line.text("topic"),
                 ExportedRanges.topicIdIn(line));
     }

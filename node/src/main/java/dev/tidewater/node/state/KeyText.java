@@ -1,6 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.spi.KeyLayout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.storage.schema.ReadersBytes;
 import java.io.ByteArrayOutputStream;

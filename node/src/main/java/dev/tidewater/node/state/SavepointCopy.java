@@ -75,7 +75,9 @@ final class SavepointCopy {
             List<SavepointId> newestFirst =
                     catalog.list().reversed().stream().map(Catalog.Entry::id).toList();
             catalog.noteCopiedIn(id);
+            catalog.keepOriginal(savepoint);
             copiesById.putAll(new FilePool(target, id).join(newestFirst));
+            copiesById.putAll(filesThatJobsRead());
         }
         List<SstFile> runs = savepoint.runs();
         for (int number = 0; number < runs.size(); number++) {
@@ -86,6 +88,18 @@ final class SavepointCopy {
         long sent = sendFilesOf(copy);
         catalog.publish(copy);
         return sent;
+    }
+
+    /** If the target has lost the manifest of a savepoint that is in use, only this copy's note still has the names that are read. */
+    private Map<String, SstFile> filesThatJobsRead() throws IOException {
+        boolean isInUse =
+                catalog.find(id).filter(entry -> !entry.usedBy().isEmpty()).isPresent();
+        return isInUse
+                ? new Catalog(source)
+                        .findOriginalOf(id)
+                        .map(SavepointCopy::runsById)
+                        .orElse(Map.of())
+                : Map.of();
     }
 
     /** Also reads those that are there already, since no controller may ever check this store. */

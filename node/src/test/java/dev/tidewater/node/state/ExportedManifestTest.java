@@ -123,8 +123,9 @@ class ExportedManifestTest {
     }
 
     @Test
-    void aSkipHoldsAtOtherOffsetsOfItsTopic() throws IOException {
-        assertThat(roundTrip(1, _ -> atStartOf(TOPIC)).skips()).isEqualTo(saved().skips());
+    void aRecordsSkipHoldsAtOtherOffsetsOfItsTopic() throws IOException {
+        assertThat(roundTrip(1, _ -> atStartOf(TOPIC)).skips())
+                .containsExactly(saved().skips().getFirst());
     }
 
     @Test
@@ -156,7 +157,9 @@ class ExportedManifestTest {
                 0,
                 Optional.empty(),
                 0,
-                List.of(new Savepoint.Skip("in", 1, 32, true, false), new Savepoint.Skip("in", 0, 33, false, true)));
+                List.of(
+                        new Savepoint.Skip("in", 1, 32, true, false, Optional.empty()),
+                        new Savepoint.Skip("in", 0, -1, false, true, Optional.of("0123"))));
     }
 
     private static Savepoint.Input input() {

@@ -25,6 +25,7 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.storage.schema.SchemaSelector;
 import dev.tidewater.engine.storage.schema.SchemaVerdict;
 import dev.tidewater.node.importing.Import;
@@ -391,6 +392,67 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void anExportedStageCannotBeginToFeedOneWhoseWatermarkIsAhead() throws IOException {
+        Job apart = feeding(List.of("in"), List.of("in", "other"));
+        Job connected = feeding(List.of("in", "other"), List.of("in", "other"));
+        String others = range("in", 0, 500) + range("f", 0, 500);
+        String behind = export(write(apart, others + range("other", 0, 100), Set.of(), ExportFiles::positions), apart);
+        String level = export(write(apart, others + range("other", 0, 500), Set.of(), ExportFiles::positions), apart);
+
+        assertThatThrownBy(() -> write(connected, behind, Set.of(), ExportFiles::positions))
+                .hasMessageContaining("its stage f would begin to get records from stage other");
+        assertThat(write(connected, level, Set.of(), ExportFiles::positions).inputs())
+                .hasSize(3);
+    }
+
+    @Test
+    void aSecondReaderOfATopicCannotTakeOverAnOutput() throws IOException {
+        Job silent = timed("in").process((_, _, _) -> {}).then(timed("other").process((_, _, _) -> {}));
+        String ranges = "{\"type\":\"savepoint\",\"format\":1,\"outputs\":[{\"topic\":\"out\",\"partitions\":1}]}\n"
+                + range("in", 0, 0) + range("other", 0, 0) + "{\"type\":\"end\",\"cells\":0}\n";
+        Job first = timed("in")
+                .writing(OUT)
+                .process((_, _, _) -> {})
+                .then(timed("other").process((_, _, _) -> {}));
+        String export = export(write(first, ranges, Set.of(), ExportFiles::positions), first);
+        Function<Output<String, String>, Job> again =
+                output -> silent.then(timed("in").named("again").writing(output).process((_, _, _) -> {}));
+
+        assertThatThrownBy(() -> withNewStages(again.apply(OUT), export))
+                .hasMessageContaining("its stage again would append to out the results of records of in");
+        assertThat(withNewStages(again.apply(Output.appends("new", Codecs.STRING, Codecs.STRING)), export)
+                        .inputs())
+                .hasSize(3);
+    }
+
+    @Test
+    void norCanANewNameForAReaderSendAnExportedStageItsRecordsAgain() throws IOException {
+        Job job = feeding(List.of("in"), List.of("in"));
+        String export = export(write(job, range("in", 0, 0) + range("f", 0, 0), Set.of(), ExportFiles::positions), job);
+        String withoutTheReader = export.replaceAll("(?m)^.*\"type\":\"range\".*\"stage\":\"in\".*\n", "");
+        Output<String, String> topic = Output.internal("f", Codecs.STRING, Codecs.STRING);
+        Job renamed = timed("in")
+                .named("again")
+                .writing(topic)
+                .process((_, _, _) -> {})
+                .then(Job.reading(topic).process((_, _, _) -> {}));
+
+        assertThatThrownBy(() -> withNewStages(renamed, withoutTheReader))
+                .hasMessageContainingAll("would send stage f the records of in", "rename");
+    }
+
+    /** Some of the sources write to the stage {@code f}. */
+    private static Job feeding(List<String> feeders, List<String> sources) {
+        Output<String, String> topic = Output.internal("f", Codecs.STRING, Codecs.STRING);
+        return sources.stream()
+                .map(source -> (feeders.contains(source) ? timed(source).writing(topic) : timed(source))
+                        .process((_, _, _) -> {}))
+                .reduce(Job::then)
+                .orElseThrow()
+                .then(Job.reading(topic).process((_, _, _) -> {}));
+    }
+
+    @Test
     void aStreamThatHasBegunWaitsForANewTable() throws IOException {
         assertThat(withNewStages(joiningAlso((pipeline, _) -> pipeline.table(timed("items"))), exportOfAJoin())
                         .inputs())
@@ -504,6 +566,60 @@ class ImportedFieldsTest {
         assertThatThrownBy(() -> startOfOther(job, "")).hasMessageContainingAll("asTable()", "a file of offsets");
     }
 
+    @Test
+    void anExportsKeyLayoutHoldsEvenWithoutItsWriters() throws IOException {
+        for (KeyLayouts layouts : List.of(KeyLayouts.OF_NEW_JOB, KeyLayouts.ALL_BY_BYTES)) {
+            Job job = layouts.applyTo(withJsonKeys(), List.of());
+            String export = export(writeFromTheStart(job, ""), withJsonKeys());
+
+            for (String lines : List.of(export, export.replace("\"writers\"", "\"removed\""))) {
+                ExportFiles files = new ExportFiles(List.of(Files.writeString(directory.resolve("export"), lines)));
+                assertThat(files.keyLayouts().applyTo(withJsonKeys(), List.of()).stages())
+                        .map(Stage::keyLayout)
+                        .isEqualTo(job.stages().stream().map(Stage::keyLayout).toList());
+            }
+        }
+    }
+
+    @Test
+    void stateUnderTheSendersBytesIsRekeyedOnlyIfItsFirstLineIsEditedToSaySo() throws IOException {
+        Job rekeyed = KeyLayouts.OF_NEW_JOB.applyTo(withJsonKeys(), List.of());
+        String export = export(writeFromTheStart(withJsonKeys(), cellOf("{ \"events\": 1 }")), withJsonKeys());
+        String edited = export.replace("\"writers\"", "\"key_layouts\":{\"in\":\"rekeyed\"},\"writers\"");
+
+        assertThat(export).contains("key_bytes");
+        assertThatThrownBy(() -> writeFromTheStart(rekeyed, export)).hasMessageContaining("was not re-keyed");
+        assertThatThrownBy(() -> write(rekeyed, edited, Set.of(), ExportFiles::positions))
+                .hasMessageContaining("Give --start a file of offsets");
+        assertThat(export(writeFromTheStart(rekeyed, edited), withJsonKeys()))
+                .contains("\"key\":{\"events\":1}")
+                .doesNotContain("key_bytes");
+    }
+
+    @Test
+    void twoSpellingsOfAKeyAreNotImportedOverEachOther() {
+        Job rekeyed = KeyLayouts.OF_NEW_JOB.applyTo(withJsonKeys(), List.of());
+
+        assertThatThrownBy(() -> writeFromTheStart(rekeyed, cellOf("{ \"events\": 1 }") + cellOf("{\"events\":1}")))
+                .hasMessageContaining("this was given before");
+    }
+
+    private static Job withJsonKeys() {
+        return Job.reading("in", JsonCodec.of(Plain.class), Codecs.STRING)
+                .keeping(new ValueSpec<>("bill", Codecs.LONG))
+                .process((_, _, _) -> {});
+    }
+
+    private static String cellOf(String key) {
+        String bytes = Base64.getEncoder().encodeToString(key.getBytes(UTF_8));
+        return cell("1").replace("\"ann\"", "{\"base64\":\"" + bytes + "\"}") + "\n";
+    }
+
+    private Savepoint writeFromTheStart(Job job, String lines) throws IOException {
+        StartPositions start = new StartPositions.AtOffsets(Map.of("in", Map.of(0, 0L)), Map.of(), Long.MIN_VALUE);
+        return write(job, lines, Set.of(), _ -> start);
+    }
+
     /** With {@code --start latest}, where that topic has the offsets from 2 to 9. */
     private long startOfOther(Job job, String lines) throws IOException {
         StartPositions latest = new StartPositions.AtOffsets(
@@ -534,7 +650,11 @@ class ImportedFieldsTest {
 
     private Savepoint withNewStages(Job job, String export) throws IOException {
         StartPositions.AtOffsets earliest = new StartPositions.AtOffsets(
-                Map.of("rows", Map.of(0, 0L), "items", Map.of(0, 0L)), Map.of(), Long.MIN_VALUE);
+                Map.of("in", Map.of(0, 0L), "rows", Map.of(0, 0L), "items", Map.of(0, 0L)),
+                Map.of(),
+                Long.MIN_VALUE,
+                true,
+                Map.of());
         return write(job, export, Set.of(), files -> files.positions(job, _ -> earliest));
     }
 

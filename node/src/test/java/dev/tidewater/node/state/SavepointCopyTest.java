@@ -149,6 +149,21 @@ class SavepointCopyTest {
     }
 
     @Test
+    void alsoIfTheManifestThatHadThoseNamesIsLostToo() throws IOException {
+        SstFile shared = take(FIRST);
+        SstFile own = take(SECOND);
+        source.delete(FIRST, false);
+        source.copy(SECOND, target);
+        assertThat(new Catalog(sourceStore).claim(SECOND, "reader", 1)).isEmpty();
+        sourceStore.deleteAll(List.of(SECOND.instance() + ".manifest", shared.name()));
+
+        assertThat(target.copy(SECOND, source)).isEqualTo(shared.size());
+
+        assertThat(source.manifest(SECOND).runs()).containsExactly(own, shared);
+        assertThat(source.verify(SECOND).isComplete()).isTrue();
+    }
+
+    @Test
     void aCopyMendsTheDamagedFileThatItShares() throws IOException {
         take(FIRST);
         take(SECOND);

@@ -1,7 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import java.util.Optional;
-import dev.tidewater.engine.controller.storage.ControlCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -10,6 +8,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.starts.InputStarts;
+import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
@@ -21,6 +20,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -195,7 +195,7 @@ final class PartCopier {
                 state.requiredLevel(),
                 state.provenance().codecs(),
                 saving.sequence(),
-                SavedSkips.in(state));
+                SavedSkips.in(state, saving.parts()));
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

@@ -59,6 +59,7 @@ public final class Catalog {
     private static final String DELETING = "deleting";
     private static final String DETACH = "detach";
     private static final String COPIED = "copied";
+    private static final String ORIGINAL = "original";
     private static final String CLAIM = ".claim";
     private static final String HEIR = ".heir";
     private static final Pattern DAMAGE = Pattern.compile("(.+)\\.p(\\d{1,18})\\.n(\\d{1,9})\\.damaged");
@@ -147,6 +148,21 @@ public final class Catalog {
     /** Notes that a savepoint comes from another store. It may replace a damaged original, whose files others still share, so it is not swept. */
     public void noteCopiedIn(SavepointId id) throws IOException {
         put(id.prefix() + COPIED, new byte[1]);
+    }
+
+    /** Keeps, beside a copy, the manifest that it was made from. That has other names for the shared files. */
+    public void keepOriginal(Savepoint original) throws IOException {
+        putManifest(original.id().prefix() + ORIGINAL, original);
+    }
+
+    /** Empty if the savepoint is no copy, if an earlier build made it, or if that manifest is damaged. */
+    public Optional<Savepoint> findOriginalOf(SavepointId id) throws IOException {
+        String name = id.prefix() + ORIGINAL;
+        try {
+            return store.size(name).isPresent() ? Optional.of(readManifest(name)) : Optional.empty();
+        } catch (MalformedException _) {
+            return Optional.empty();
+        }
     }
 
     /** Whether, by a listing, a job may be reading a savepoint by a manifest that a copy has since replaced. */

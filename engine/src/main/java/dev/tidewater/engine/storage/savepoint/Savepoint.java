@@ -171,13 +171,19 @@ public record Savepoint(
             @Field(2) int partition,
             @Field(3) long offset) {}
 
-    /** A record of a stage's input that an operator has said to skip, with the options of that order. */
+    /**
+     * A record of a stage's input, or a timer, that an operator has said to skip, with the options of that order.
+     *
+     * @param offset -1 for a timer
+     * @param timer its name in the order
+     */
     public record Skip(
             @Field(1) String stage,
             @Field(2) int partition,
             @Field(3) long offset,
             @Field(4) boolean deadLetter,
-            @Field(5) boolean force) {}
+            @Field(5) boolean force,
+            @Field(950) Optional<String> timer) {}
 
     /** One partition of a stage's input. */
     public record Place(Input input, int partition) {}

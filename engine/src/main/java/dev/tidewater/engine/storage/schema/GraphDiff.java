@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -116,12 +118,25 @@ public final class GraphDiff {
     }
 
     /**
-     * Why a job must not start from imported state in some stages and empty in the others, if a join would then lack its table's rows
-     * or keep those of another.
+     * What an import knows of the job that it goes on from.
      *
-     * @param writers of that state, oldest first. Stages that they do not know, as after a renaming in the files, are taken to be unchanged
+     * @param stages those that go on from their exported offsets. The others start empty
+     * @param writers of its state, oldest first. Stages that they do not know, as after a renaming in the files, are taken to be unchanged
+     * @param outputs the topics that it has written. Nothing says which input has led to which
+     * @param isBehind whether some range of one of those stages has a lower watermark than some range of another
+     * @param othersReadAll whether the stages that start empty read their topics from the start
      */
-    public static Optional<String> obstacleToImport(Job job, List<String> imported, List<JobSchema> writers) {
+    public record Exported(
+            List<String> stages,
+            List<JobSchema> writers,
+            List<String> outputs,
+            BiPredicate<String, String> isBehind,
+            boolean othersReadAll) {}
+
+    /** Why a job must not start from imported state in some stages and empty in the others, if it must not. */
+    public static Optional<String> obstacleToImport(Job job, Exported exported) {
+        List<String> imported = exported.stages();
+        List<JobSchema> writers = exported.writers();
         JobSchema own = JobSchema.of(job, List.of());
         List<StageSchema> kept = own.stages().stream()
                 .filter(stage -> imported.contains(stage.name()))
@@ -155,7 +170,29 @@ public final class GraphDiff {
                                         : Optional.empty())
                                 .map(
                                         why -> why
-                                                + ". Leave the lines of the old name out of the files, and give a second --start for what is new"));
+                                                + ". Leave the lines of the old name out of the files, and give a second --start for what is new"))
+                .or(() -> diff.firstOf(stage -> diff.isKept(stage.name())
+                        ? diff.lateSender(
+                                stage.name(), sender -> exported.isBehind().test(sender, stage.name()))
+                        : Optional.empty()))
+                .or(() -> exported.othersReadAll() && !imported.isEmpty()
+                        ? repeatsIn(job, diff.before, exported.outputs())
+                        : Optional.empty());
+    }
+
+    /** Whether a stage that reads its topic from the start would give something those records a second time. */
+    private static Optional<String> repeatsIn(Job job, JobSchema exported, List<String> outputs) {
+        List<Lineage.Link> possible = exported.stages().stream()
+                .map(Wiring::of)
+                .flatMap(source -> outputs.stream().map(output -> new Lineage.Link(source.topic(), output)))
+                .toList();
+        Map<String, StartKind> starts =
+                job.stages().stream().collect(Collectors.toMap(Stage::name, _ -> StartKind.EARLIEST));
+        GraphDiff diff = new GraphDiff(exported, outputs, new Lineage(possible, true), job, starts);
+        return diff.firstOf(stage -> diff.replacements
+                        .obstacleToTakingOver(stage.name(), false)
+                        .or(() -> diff.replacements.repeatOfAnExportBy(stage.name())))
+                .map(why -> why + ". To do it all the same, give the second --start a file of offsets");
     }
 
     private Optional<String> firstOf(Function<Stage<?, ?>, Optional<String>> obstacles) {
@@ -209,18 +246,23 @@ public final class GraphDiff {
             return Optional.of(
                     "would lose its event time, and timers that wait for that would never fire. Give eventTime(...) to every input that leads to it");
         }
-        // A new stage can be started at this one's watermark. A kept one has its own, and may hold older records.
-        return Wiring.upstreamOf(stage, after).stream()
-                .filter(sender -> was.hasEventTime()
-                        && isKept(sender)
-                        && !Wiring.upstreamOf(stage, before).contains(sender))
-                .findFirst()
-                .map(
-                        "would begin to get records from stage %s, whose watermark may be behind its own, so they would be late. Give one of the two a new name to start it empty"
-                                ::formatted)
+        return lateSender(stage, _ -> true)
                 .or(() -> Sides.swap(stage, before, after))
                 .or(() -> staleRows(stage, true))
                 .or(() -> gainedJoin(stage));
+    }
+
+    /** A new stage can be started at this one's watermark. A kept one has its own, and may hold older records. */
+    private Optional<String> lateSender(String stage, Predicate<String> mayBeBehind) {
+        return Wiring.upstreamOf(stage, after).stream()
+                .filter(sender -> Wiring.of(stage, before).hasEventTime()
+                        && isKept(sender)
+                        && !Wiring.upstreamOf(stage, before).contains(sender))
+                .filter(mayBeBehind)
+                .findFirst()
+                .map(
+                        "would begin to get records from stage %s, whose watermark may be behind its own, so they would be late. Give one of the two a new name to start it empty"
+                                ::formatted);
     }
 
     /** The rows that a kept stage has been sent so far are not in the state of a join that it gains. */

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.storage.schema;
 
-import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
@@ -9,6 +8,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.RecordFormat;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.wire.Case;
@@ -77,7 +77,14 @@ public record JobSchema(
         /** What it would have been with an onTimer(...) that it never used. */
         StageSchema withTimers() {
             return new StageSchema(
-                    name, wiring.replace(WITHOUT_TIMERS, WITH_TIMERS), keyFormat, records, states, keyFields, sides, checksKeys);
+                    name,
+                    wiring.replace(WITHOUT_TIMERS, WITH_TIMERS),
+                    keyFormat,
+                    records,
+                    states,
+                    keyFields,
+                    sides,
+                    checksKeys);
         }
     }
 
@@ -338,7 +345,7 @@ public record JobSchema(
                             was.map(StageSchema::states).orElse(List.of()),
                             was.orElse(next).keyFields(),
                             next.sides(),
- was.orElse(next).checksKeys());
+                            was.orElse(next).checksKeys());
                 })
                 .toList();
         List<CodecPrint> kept = prints.stream()
@@ -432,7 +439,7 @@ public record JobSchema(
                         .toList(),
                 stage.isInternal() ? fieldsOf(stage.keyCodec()) : "",
                 stage.isInternal() ? sidesOf(stage.valueCodec()) : "",
- stage.keyLayout() == KeyLayout.CHECKED);
+                stage.keyLayout() == KeyLayout.CHECKED);
     }
 
     private static StateSchema describe(Stage<?, ?> stage, StateSpec spec) {

@@ -38,7 +38,8 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
                 writers.stream().flatMap(writer -> writer.stages().stream()).toList();
         return of(
                 stages.stream().map(JobSchema.StageSchema::name).distinct().toList(),
-                name -> stages.stream().anyMatch(it -> it.name().equals(name) && it.records().isPresent()),
+                name -> stages.stream()
+                        .anyMatch(it -> it.name().equals(name) && it.records().isPresent()),
                 name -> stages.stream().allMatch(it -> !it.name().equals(name) || it.checksKeys()),
                 choosesForOthers);
     }

@@ -113,6 +113,20 @@ public final class Replacements {
                 .or(() -> doubtAbout(stage, old));
     }
 
+    /** As {@link #obstacleTo}, for a stage that an import starts at the beginning of a topic which a stage of the export had read. */
+    Optional<String> repeatOfAnExportBy(String stage) {
+        Wiring now = Wiring.of(stage, after);
+        return candidatesFor(stage).stream()
+                .findFirst()
+                .filter(_ -> !now.isInternal())
+                .flatMap(old -> keptAfterBoth(old, stage)
+                        .map("send stage %s the records"::formatted)
+                        .or(() -> outputRepeatedBy(stage).map("append to %s the results of the records"::formatted))
+                        .map(harm ->
+                                "would %s of %s that stage %s has processed already. To go on where that stage stopped, rename it in the files"
+                                        .formatted(harm, now.topic(), old)));
+    }
+
     /** Why a new stage must not feed a kept one, or an output of appends, in the place of another reader of its topic that stays, if it would. */
     Optional<String> obstacleToTakingOver(String stage, boolean isUpgrade) {
         Wiring now = Wiring.of(stage, after);

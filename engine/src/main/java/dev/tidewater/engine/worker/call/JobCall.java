@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -28,6 +27,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StateAt;
@@ -79,7 +79,8 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
+public final class JobCall<K, V>
+        implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements StateAccess.Misses {

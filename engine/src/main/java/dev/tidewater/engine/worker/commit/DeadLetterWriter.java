@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.commit;
 
-import dev.tidewater.api.spi.SentRecord;
-import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;

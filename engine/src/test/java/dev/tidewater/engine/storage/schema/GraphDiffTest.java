@@ -18,6 +18,7 @@ import dev.tidewater.api.flow.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -187,8 +188,7 @@ class GraphDiffTest {
                 .contains("would send stage last", "--drop in --start in=resume");
         assertThat(obstacle(running, next.apply("new"), Map.of("new", StartKind.RESUME, "again", StartKind.RESUME)))
                 .isEmpty();
-        assertThat(GraphDiff.obstacleToImport(
-                        next.apply("in"), List.of("in", "last"), List.of(JobSchema.of(running, List.of()))))
+        assertThat(obstacleToImport(next.apply("in"), List.of("in", "last"), List.of(JobSchema.of(running, List.of()))))
                 .hasValueSatisfying(why -> assertThat(why).endsWith("Let stage in go on feeding it"));
     }
 
@@ -254,11 +254,11 @@ class GraphDiffTest {
 
         assertThat(obstacle(byHand, next)).contains("its stage priced would gain a join");
         List<String> imported = List.of("in", "rows", "priced");
-        assertThat(GraphDiff.obstacleToImport(next, imported, List.of(JobSchema.of(byHand, List.of()))))
+        assertThat(obstacleToImport(next, imported, List.of(JobSchema.of(byHand, List.of()))))
                 .hasValueSatisfying(why -> assertThat(why).contains("would gain a join"));
-        assertThat(GraphDiff.obstacleToImport(next, imported, List.of(JobSchema.of(next, List.of()))))
+        assertThat(obstacleToImport(next, imported, List.of(JobSchema.of(next, List.of()))))
                 .isEmpty();
-        assertThat(GraphDiff.obstacleToImport(next, imported, List.of())).isEmpty();
+        assertThat(obstacleToImport(next, imported, List.of())).isEmpty();
         assertThat(obstacle(byHand, asAdvised, Map.of("again", StartKind.EARLIEST)))
                 .isEmpty();
     }
@@ -330,7 +330,7 @@ class GraphDiffTest {
         Job next = bypassing.apply("priced", "rows");
 
         assertThat(obstacle(running, next)).contains("the rows from stage counts", "a second time");
-        assertThat(GraphDiff.obstacleToImport(
+        assertThat(obstacleToImport(
                         next, List.of("in", "rows", "counts", "priced"), List.of(JobSchema.of(running, List.of()))))
                 .hasValueSatisfying(why -> assertThat(why).contains("the rows from stage counts"));
         assertThat(obstacle(running, bypassing.apply("renamed", "again"), Map.of()))
@@ -506,5 +506,10 @@ class GraphDiffTest {
 
     private static String obstacle(Job running, Job next) {
         return diff(running, next).obstacle(List.of()).orElse("");
+    }
+
+    private static Optional<String> obstacleToImport(Job job, List<String> imported, List<JobSchema> writers) {
+        return GraphDiff.obstacleToImport(
+                job, new GraphDiff.Exported(imported, writers, List.of(), (_, _) -> false, false));
     }
 }

@@ -1,17 +1,16 @@
 package dev.tidewater.verify.sim.cluster;
 
-import dev.tidewater.engine.controller.KeyLayoutLookup;
-import dev.tidewater.engine.port.Backoff;
-import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.OnFailure;
 import dev.tidewater.engine.controller.Controller;
+import dev.tidewater.engine.controller.KeyLayoutLookup;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.SavepointSchedule;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
@@ -21,6 +20,7 @@ import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.engine.worker.Worker;
 import dev.tidewater.verify.sim.jobs.Ledger;
@@ -119,7 +119,8 @@ public final class Cluster {
                 .filter(stage -> !stage.isInternal())
                 .forEach(stage -> kafka.grow(stage.input(), scenario.partitions()));
         job.broadcastTables().forEach(table -> kafka.grow(table.topic(), 1));
-        TOPICS.outputsOf(KeyLayouts.OF_NEW_JOB.applyTo(job, List.of())).forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
+        TOPICS.outputsOf(KeyLayouts.OF_NEW_JOB.applyTo(job, List.of()))
+                .forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
         if (scenario.outputClockLagMillis() > 0) {
             job.outputTopics().stream()
                     .flatMap(topic -> kafka.partitions(topic).stream())
@@ -179,8 +180,7 @@ public final class Cluster {
             machine.client(id == null ? startController(machine, ports, own) : startWorker(machine, id, ports, own));
         };
         machine.loop()
-                .runAfter(
-                        world.dice().uniform(0, 30 * Timeline.MILLIS), () -> layOut(machine, ports, authors, start));
+                .runAfter(world.dice().uniform(0, 30 * Timeline.MILLIS), () -> layOut(machine, ports, authors, start));
     }
 
     /** As a node does before it starts its engine. */

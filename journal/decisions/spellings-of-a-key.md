@@ -1,0 +1,40 @@
+# One state for all spellings of a key
+
+A first stage found its state by the sender's bytes ([CL13](../bugs/bug-CL13-spellings-of-a-key.md)). It cannot mend that by itself. Take the range that reads `{"unit":2,"site":1}`.
+In one run every sender spells the key so. In another, a second sender has written `{"site":1,"unit":2}` to another partition. The range has the same records and state in both.
+So the records must meet behind an internal topic, and existing state must not move. Nothing here was timed.
+
+## How to re-key
+| option | verdict |
+| --- | --- |
+| Make `JsonCodec.readsSeveralSchemas` true | Built once, and taken back. The same jar could no longer open its own state, and hand-written stages no longer built. |
+| The same, only for new jobs, by telling `Pipeline` | Not built. Hand-written stages, `chained()`, `inStage`, `inputRecord()` and value codecs that can only read would all have broken. |
+| Refuse to create such a job without a flag | Not built. It gives no wrong answer, but no right one either, and it stops every documented program with JSON keys. |
+| Split the built stage, and send the whole original record | Chosen. The job's code runs unchanged behind the topic, and sees what it saw. |
+
+The back keeps the stage's name, since reads, imports and the sides of joins go by it. The front takes what belongs to the topic.
+
+## What the split would have changed
+- **A refused record would have moved the watermark.** The dry call runs the function of the stage that reads the topic, and the front's refuses nothing. So a front with event time and dead letters first
+  tries the real function, as far as it gets without state. That shares `TrialCall` with a table's late changes.
+- **Dead letters would have held the internal record.** `DeadLetterWriter` unwraps it.
+- **`isLate` would have depended on timing.** The record says whether it was late in its own partition.
+- **Timers in event time would have lost their place among events.** In a first stage, a timer that the watermark has passed fires before the next event. Behind a topic, a slow partition holds the watermark back,
+  and the event can come first and cancel the timer. Windows and `inTimeOrder()` cannot tell, but a function can. The options for it:
+
+| option | verdict |
+| --- | --- |
+| Accept it, as behind a `keyBy` | A job that is right today would miss alarms in a backlog, in silence. |
+| Fire a key's timers early, by its record's own watermark | Right for one spelling. A second one, from a partition that is behind, would find its window closed. |
+| Hold an event while its key has an earlier timer | Right for both. It needs a list of each key's timers, and held events need their own dead letters, skips and lookups. Not built. |
+| Stay in place, and block at a key that the job would spell otherwise | Chosen. It is exact for senders that spell as the job does, and the others are told the two ways on. |
+
+## Where the layout is recorded
+The front's name in the graph shows a re-keyed stage, and `StageSchema.checksKeys` a checked one. Both are in the control log and in manifests already, and pass through a change of the graph with the schema.
+Exports list them apart from the `writers`, which the manual tells users to remove in some cases.
+
+A node needs its stages before its engine exists. Asking a controller would have needed a new message, which older ones do not know, and a controller would still have had to read the log. So every node reads it,
+with the standby's rules (`RecordOrder`), and only if its job has such a codec. A stale answer is safe: the existing checks refuse a node with other stages. That also settles two controllers that start at once with
+different options, since only the one that claims the log creates the job.
+
+A wrong guess was that the control log's writers would always do. They are empty until the first worker has run, so until then the topology's stages stand in.

@@ -1,0 +1,151 @@
+package dev.tidewater.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tidewater.codecs.JsonCodec;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One jar has JSON keys, and each job from it keeps the layout that it began with. */
+class KeySpellingsIT {
+    private static final int METERS = 20;
+    private static final String OWN = "{\"site\":1,\"unit\":%d}";
+    private static final String OTHER = "{\"unit\": %d, \"site\": 1}";
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    Path directory;
+
+    private final List<Object> codeAndStore = new ArrayList<>();
+
+    @BeforeEach
+    void packTheJob() throws Exception {
+        codeAndStore.add("--jar=" + JobJar.write(directory.resolve("totals.jar"), MeterTotals.class));
+        for (Class<?> library : List.of(JsonCodec.class, ObjectMapper.class, JsonParser.class, JsonProperty.class)) {
+            codeAndStore.add("--jar=" + JobJar.holding(library));
+        }
+        codeAndStore.add("--store=" + directory.resolve("store"));
+    }
+
+    @Test
+    void aNewJobHasOneTotalForBothSpellingsThroughAKillAndAnImport() throws Exception {
+        try (TestCluster first = new TestCluster(directory.resolve("first"));
+                TestCluster second = new TestCluster(directory.resolve("second"))) {
+            StockKafka kafka = up(first, "--partitions=3", "--spares=1", "--unflushed");
+            send(kafka, OWN, OTHER);
+            awaitTotals(kafka, "out", 1, 2);
+            first.kill(first.status().workers().getFirst().id());
+            send(kafka, OTHER);
+            awaitTotals(kafka, "out", 1, 3);
+            assertThat(first.run("get", OTHER.formatted(7)).succeeds().strip()).isEqualTo("3");
+            assertThat(first.run("get", "--state=total", OTHER.formatted(7)).succeeds())
+                    .contains("3");
+
+            goOnFromAnExport(first, second, kafka);
+            send(kafka, OWN, OTHER);
+            awaitTotals(kafka, "again", 4, 5);
+        }
+    }
+
+    @Test
+    void aJobFromLevel2KeepsItsStateUnderTheSendersBytes() throws Exception {
+        try (TestCluster first = new TestCluster(directory.resolve("first"));
+                TestCluster second = new TestCluster(directory.resolve("second"))) {
+            StockKafka kafka = up(first, "--partitions=3", "--spares=0", "--unflushed", "--feature-level=2");
+            send(kafka, OTHER);
+            awaitTotals(kafka, "out", 1, 1);
+            first.run("raise-feature-level", "--yes").succeeds();
+            first.run("down").succeeds();
+            first.upCold().succeeds();
+            kafka = new StockKafka(first.status().bootstrap());
+            send(kafka, OTHER);
+            awaitTotals(kafka, "out", 1, 2);
+
+            goOnFromAnExport(first, second, kafka);
+            send(kafka, OTHER);
+            awaitTotals(kafka, "again", 3, 3);
+        }
+    }
+
+    @Test
+    void aCheckedStageWaitsAtAnotherSpellingUntilAnOperatorVouches() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
+            StockKafka kafka = up(cluster, "--partitions=3", "--spares=0", "--unflushed", "--param=timers=yes");
+            send(kafka, OTHER);
+            cluster.awaitStatus(status -> status.problems().toString().contains("--same-key-bytes meters"));
+            assertThat(kafka.read("out")).isEmpty();
+
+            cluster.runCold("upgrade", "--same-key-bytes=meters").succeeds();
+            awaitTotals(kafka, "out", 1, 1);
+
+            cluster.runCold("upgrade").succeeds();
+            send(kafka, OTHER);
+            awaitTotals(kafka, "out", 1, 2);
+        }
+    }
+
+    private void goOnFromAnExport(TestCluster first, TestCluster second, StockKafka kafka) throws Exception {
+        String taken =
+                first.run("savepoint", "take").succeeds().lines().toList().getLast();
+        Path export = Files.writeString(
+                directory.resolve("state.jsonl"),
+                Run.tidewater(withCode("savepoint", "export", taken)).succeeds());
+        Run.tidewater(withCode("savepoint", "import", export, "--partitions=3", "--start=exported", "--id=again"))
+                .succeeds();
+        up(
+                second,
+                "--bootstrap=" + kafka.bootstrap(),
+                "--from-savepoint=again",
+                "--name=again",
+                "--param=out=again",
+                "--partitions=3",
+                "--spares=0");
+    }
+
+    private StockKafka up(TestCluster cluster, Object... options) {
+        cluster.upCold(withCode(Stream.concat(Stream.of(options), Stream.of("--workers=1", "--worker-heap=256m"))
+                        .toArray()))
+                .succeeds();
+        return new StockKafka(cluster.status().bootstrap());
+    }
+
+    private Object[] withCode(Object... arguments) {
+        return Stream.concat(Stream.of(arguments), codeAndStore.stream()).toArray();
+    }
+
+    private static void send(StockKafka kafka, String... spellings) throws Exception {
+        try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+            for (String spelling : spellings) {
+                for (int unit = 0; unit < METERS; unit++) {
+                    producer.send(new ProducerRecord<>(
+                                    "meters", spelling.formatted(unit).getBytes(UTF_8), new byte[] {'1'}))
+                            .get();
+                }
+            }
+        }
+    }
+
+    private static void awaitTotals(StockKafka kafka, String topic, int first, int last) {
+        List<String> expected = IntStream.range(0, METERS)
+                .boxed()
+                .flatMap(unit -> IntStream.rangeClosed(first, last).mapToObj(total -> unit + "=" + total))
+                .toList();
+        assertThat(await().atMost(Run.PATIENCE).until(() -> kafka.read(topic), all -> all.size() >= expected.size()))
+                .map(record -> new String(record.key(), UTF_8) + "=" + new String(record.value(), UTF_8))
+                .containsExactlyInAnyOrderElementsOf(expected);
+    }
+}
