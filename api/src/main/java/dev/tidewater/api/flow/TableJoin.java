@@ -74,7 +74,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     }
 
     /** Lets the engine choose the version of the row that a record sees. */
-    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides) {
+    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides, boolean keepsArrivalOrder) {
         return new TableLookup<>() {
             @Override
             public TableLookup.Sides sides() {
@@ -83,7 +83,12 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
             @Override
             public TableLookup<K, Either<V, Optional<T>>> withSides(TableLookup.Sides others) {
-                return asLookup(others);
+                return asLookup(others, keepsArrivalOrder);
+            }
+
+            @Override
+            public boolean keepsArrivalOrder() {
+                return keepsArrivalOrder;
             }
 
             @Override

@@ -23,6 +23,11 @@ public interface TableLookup<K, V> {
 
     TableLookup<K, V> withSides(Sides others);
 
+    /** Whether all of a key's events come from that same key of one input, and so reach the join in the order in which they reached Kafka. */
+    default boolean keepsArrivalOrder() {
+        return false;
+    }
+
     /** Whether an encoded value of the stage's input is a change of the table. */
     boolean isChange(byte[] bytes, int offset, int length);
 
