@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.SentRecord;
@@ -52,6 +53,7 @@ final class Rekeying<K, V> {
         front.name = KeyLayout.frontOf(whole.name);
         front.isFront = true;
         front.states = List.of();
+        front.expiry = new Expiry();
         front.onTimer = null;
         front.view = null;
         front.resources = List.of();
@@ -96,7 +98,9 @@ final class Rekeying<K, V> {
         back.name = whole.name;
         back.keyLayout = KeyLayout.REKEYED;
         back.states = whole.states;
+        back.expiry = whole.expiry;
         back.onTimer = whole.onTimer;
+        back.aroundTimers = whole.aroundTimers;
         back.view = whole.view;
         back.resources = whole.resources;
         back.erasesFunctionsTimers = whole.erasesFunctionsTimers;

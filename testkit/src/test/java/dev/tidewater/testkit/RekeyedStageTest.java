@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.api.Ttl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,6 +140,45 @@ class RekeyedStageTest {
         readings.send(OTHER, 1L, 9000).send(OTHER, 1L, 2000).send(OWN, 1L, 2000);
 
         assertThat(results()).containsExactly("false", "true", "false");
+    }
+
+    @Test
+    void stateKeepsItsTimeToLive() {
+        start(() -> reading()
+                .expiring(TOTAL, Ttl.inProcessingTime(Duration.ofSeconds(10)))
+                .writing(OUT)
+                .process(RekeyedStageTest::add));
+
+        readings.send(OWN, 1L).send(OTHER, 2L);
+        assertThat(harness.state("readings", new Meter(1, 2), TOTAL)).isEqualTo(3);
+        harness.advance(Duration.ofMinutes(1));
+        readings.send(OTHER, 4L);
+
+        assertThat(results()).containsExactly("1", "3", "4");
+    }
+
+    @Test
+    void aWindowWithUpdatesIsCorrectedByALateRecord() {
+        start(() -> {
+            Pipeline pipeline = new Pipeline();
+            pipeline.from(reading()
+                            .eventTime(EventTime.<Long>ofRecords(Duration.ZERO)
+                                    .lateTo("late")
+                                    .allowingLateness(Duration.ofMinutes(1))))
+                    .byKey()
+                    .window(Windows.tumbling(Duration.ofSeconds(5)))
+                    .withUpdates()
+                    .aggregate("sum", Aggregate.sum(value -> value))
+                    .filter(window -> window.value() > 0)
+                    .map(window -> "" + window.value())
+                    .to(OUT);
+            return pipeline.job();
+        });
+
+        readings.send(OWN, 1L, 1000).send(OTHER, 0L, 9000).send(OTHER, 2L, 2000);
+        readings.send(OWN, 0L, 20_000).send(OTHER, 0L, 20_000);
+
+        assertThat(results()).containsExactly("1", "3");
     }
 
     @Test

@@ -57,6 +57,13 @@ final class Offsets {
         routes.find(partition, Answers.onOk(then, leader -> end(leader, routes.watching(then))));
     }
 
+    void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
+        routes.find(
+                partition,
+                Answers.onOk(
+                        then, leader -> end(leader, routes.watching(end -> then.accept(end.map(leader::positionAt))))));
+    }
+
     void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
         routes.find(partition, Answers.onOk(then, leader -> confirmedEnd(stableEnds, leader, routes.watching(then))));
     }
@@ -111,6 +118,30 @@ final class Offsets {
     /** @see EpochEnds */
     void endOfEpoch(Leader leader, int epoch, Consumer<Result<Long>> then) {
         epochEnds.add(leader, epoch, then);
+    }
+
+    /**
+     * Fails unless a fetch that brought no batch and no error shows that there is none. Before the end, that is so only on the broker's own
+     * disk, where compaction may have left nothing. A read from tiered storage also ends like that if it is late, or over its quota.
+     *
+     * @param end as far as that fetch could have read
+     */
+    void confirmEmptiness(Leader leader, long offset, long end, Consumer<Result<Result.Done>> then) {
+        if (offset >= end) {
+            then.accept(Answers.DONE);
+            return;
+        }
+        queries.add(
+                leader,
+                ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP,
+                Answers.onOk(
+                        then,
+                        localStart -> then.accept(
+                                0 <= localStart && localStart <= offset
+                                        ? Answers.DONE
+                                        : Answers.unavailable(
+                                                leader.partition() + " gave nothing at offset " + offset
+                                                        + ", which is in tiered storage. That is slow, or over remote.log.manager.fetch.max.bytes.per.second"))));
     }
 
     /** Answers a call that was told "out of range", which does not say on which side. */

@@ -262,6 +262,7 @@ public final class Node {
         if (followKeyLayouts(Optional.of(levels.wanted()))) {
             Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         }
+        Services.prepareTicks(config);
         Optional<Origin> origin = origin();
         boolean isRecovered =
                 config.loaded().choice().inheritance().recoveredJob().isPresent();

@@ -15,13 +15,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** Many seeds, run side by side, and what they add up to. */
 final class Campaign {
     /** Only a job with a join reaches these. */
-    static final List<CoverageMark> JOIN_MARKS =
-            List.of(CoverageMark.JOIN_HELD_AN_EVENT, CoverageMark.JOIN_USED_AN_EARLIER_ROW);
+    static final List<CoverageMark> JOIN_MARKS = List.of(
+            CoverageMark.JOIN_HELD_AN_EVENT,
+            CoverageMark.JOIN_USED_AN_EARLIER_ROW,
+            CoverageMark.WINDOW_READ_FROM_TICKS,
+            CoverageMark.RECORD_IN_A_GAP);
 
     /** Every mark that the ledger can reach. A few thousand seeds should reach all but the one that ServiceOutageTest scripts. */
     static final List<Enum<?>> MARKS = Stream.<Enum<?>[]>of(
@@ -39,11 +43,16 @@ final class Campaign {
 
     /** @param onFailure told of each failure as it is found, on one thread at a time */
     static Campaign run(SimulatedJob job, long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
+        return run(job::withSeed, firstSeed, seeds, threads, onFailure);
+    }
+
+    static Campaign run(
+            LongFunction<Simulation> ofSeed, long firstSeed, long seeds, int threads, Consumer<Outcome> onFailure) {
         Campaign campaign = new Campaign();
         AtomicLong next = new AtomicLong(firstSeed);
         Runnable runSeeds = () -> {
             for (long seed = next.getAndIncrement(); seed < firstSeed + seeds; seed = next.getAndIncrement()) {
-                campaign.add(job.withSeed(seed).run(), onFailure);
+                campaign.add(ofSeed.apply(seed).run(), onFailure);
             }
         };
         List<? extends Future<?>> runners;

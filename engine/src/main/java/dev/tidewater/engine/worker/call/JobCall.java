@@ -55,19 +55,20 @@ import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
-import dev.tidewater.engine.worker.cache.CachedKey;
-import dev.tidewater.engine.worker.cache.LoadedPages;
-import dev.tidewater.engine.worker.cache.PinnedPages;
-import dev.tidewater.engine.worker.cache.StateAccess;
-import dev.tidewater.engine.worker.cache.WriteSet;
 import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.state.CallState;
+import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.Loaded;
+import dev.tidewater.engine.worker.state.Pins;
+import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -83,12 +84,12 @@ public final class JobCall<K, V>
         implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
-    private final class Misses implements StateAccess.Misses {
+    private final class Misses implements CallState.Misses {
         @Override
-        public LoadedPages await(PageQuery query) {
+        public Loaded await(PageQuery query) {
             parking.await(new Outcome.Missed(query));
-            LoadedPages pages = loaded;
-            loaded = LoadedPages.NONE;
+            Loaded pages = loaded;
+            loaded = Loaded.NONE;
             return pages;
         }
 
@@ -108,10 +109,10 @@ public final class JobCall<K, V>
 
     private final Set<String> expiringByTimeOfDay;
     private final TimeOfDay clock;
-    private final StateAccess access;
+    private final CallState access;
     private final Parking parking;
     private final Supplier<Outcome> code;
-    private final PinnedPages pins = new PinnedPages();
+    private final Pins pins;
     private final TimerChanges timers;
     private final Emissions emissions;
     private final JoinCall<K, V> joinCall;
@@ -121,7 +122,7 @@ public final class JobCall<K, V>
     private final ServiceReplies replies = new ServiceReplies();
     private final MetricChanges metrics = new MetricChanges();
 
-    private LoadedPages loaded = LoadedPages.NONE;
+    private Loaded loaded = Loaded.NONE;
     private boolean pinning;
     private @Nullable WriteSet earlierWrites;
 
@@ -138,7 +139,7 @@ public final class JobCall<K, V>
     private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
     private Optional<SourceMark> sourceMark = Optional.empty();
 
-    private @Nullable CachedKey key;
+    private @Nullable KeyHandle key;
     private @Nullable Records records;
     private int index;
     private @Nullable Timer timer;
@@ -158,7 +159,7 @@ public final class JobCall<K, V>
             TimeOfDay clock,
             Joins joins,
             IntUnaryOperator maxRecordBytes,
-            StateAccess.Shared shared,
+            CallState.Factory states,
             Function<Runnable, Coroutine> coroutines) {
         int number = job.stages().indexOf(stage);
         if (stage.onTimer() != null && !layout.inputs().get(number).timers()) {
@@ -167,13 +168,14 @@ public final class JobCall<K, V>
         }
         this.stage = stage;
         this.lookups = new CallLookups(stage);
-        this.marker = new SourceMarker(job, stage);
+        this.marker = new SourceMarker(job, stage, () -> features.has(Feature.LATE_TURNS));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
         this.parking = new Parking(coroutines);
         this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
-        this.access = new StateAccess(shared, new Misses(), parking::requireItsThread, this::check);
+        this.pins = states.newPins();
+        this.access = states.newCall(new Misses(), parking::requireItsThread, this::check);
         this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey, this::envelope);
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
@@ -194,6 +196,11 @@ public final class JobCall<K, V>
     @Override
     public boolean notesEarlyTimers() {
         return features.has(Feature.NOTED_EARLY_TIMERS);
+    }
+
+    @Override
+    public boolean holdsEveryCorrection() {
+        return features.has(Feature.LATE_TURNS);
     }
 
     void placeBy(SourcePlace.Finder ofRange) {
@@ -229,7 +236,7 @@ public final class JobCall<K, V>
 
     /** @param hot whether more of the key's events are to be expected in this commit, so that encoding is best put off */
     public Outcome run(
-            CachedKey ofKey, int fromPartition, Records batch, int indexInBatch, Watermark atWatermark, boolean hot) {
+            KeyHandle ofKey, int fromPartition, Records batch, int indexInBatch, Watermark atWatermark, boolean hot) {
         partition = fromPartition;
         key = ofKey;
         records = batch;
@@ -242,7 +249,7 @@ public final class JobCall<K, V>
     }
 
     /** @param nowMillis when it was found due. The time of day can jump back before its turn, and it must not then seem early. */
-    public Outcome fire(CachedKey ofKey, KeyedTimer due, long atWatermark, long nowMillis) {
+    public Outcome fire(KeyHandle ofKey, KeyedTimer due, long atWatermark, long nowMillis) {
         leastNowMillis = due.timer().domain() == Timer.Domain.PROCESSING_TIME ? nowMillis : Long.MIN_VALUE;
         key = ofKey;
         timer = due.timer();
@@ -265,8 +272,8 @@ public final class JobCall<K, V>
         return parking.resume();
     }
 
-    public void onLoaded(PageQuery query, LoadedPages pages) {
-        loaded = isParked() ? pages : LoadedPages.NONE;
+    public void onLoaded(PageQuery query, Loaded pages) {
+        loaded = isParked() ? pages : Loaded.NONE;
         if (!isParked()) {
             pins.removeLimit();
         }
@@ -292,7 +299,7 @@ public final class JobCall<K, V>
         onContextUsed = action;
     }
 
-    /** See {@link StateAccess#peek}. */
+    /** See {@link CallState#peek}. */
     public void peek(boolean onlyPeeks) {
         access.peek(onlyPeeks);
     }
@@ -317,7 +324,7 @@ public final class JobCall<K, V>
     public void abandon() {
         parking.abandon();
         replies.clear();
-        loaded = LoadedPages.NONE;
+        loaded = Loaded.NONE;
     }
 
     /** Lets go of everything, so that it can be used for another call. */
@@ -336,7 +343,7 @@ public final class JobCall<K, V>
 
     /** Runs the job's view, which never parks. If it is done, {@code then} has had the answer. */
     public Outcome view(
-            CachedKey ofKey, long nowMillis, long atWatermark, PinnedPages readPins, Consumer<Optional<byte[]>> then) {
+            KeyHandle ofKey, long nowMillis, long atWatermark, Pins readPins, Consumer<Optional<byte[]>> then) {
         View<K> view = stage.view();
         if (view == null) {
             return new Outcome.Failed(
@@ -534,7 +541,8 @@ public final class JobCall<K, V>
     }
 
     private void check(StateSpec spec) {
-        if (stage.isInternal() && JoinState.includes(spec.name())) {
+        if ((stage.isInternal() && JoinState.includes(spec.name()))
+                || spec.name().equals(StoredFormats.HELD.name())) {
             return;
         }
         Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
@@ -565,7 +573,7 @@ public final class JobCall<K, V>
         }
     }
 
-    private void begin(CachedKey ofKey) {
+    private void begin(KeyHandle ofKey) {
         access.begin(ofKey, pinning ? pins : null, keyIsHot);
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
@@ -588,7 +596,7 @@ public final class JobCall<K, V>
     }
 
     private Outcome runCode() {
-        CachedKey ofKey = Objects.requireNonNull(key);
+        KeyHandle ofKey = Objects.requireNonNull(key);
         begin(ofKey);
         try {
             Outcome outcome = Outcome.DONE;
@@ -640,11 +648,20 @@ public final class JobCall<K, V>
                     decodedKey = decodeKey(batch, index);
                     value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
                 }
-                boolean keepsItsTime = versionLoads != null
-                        && batch.offsets()[index] < versionLoads.endOf(partition)
-                        && i == stage.onLate().size() - 1;
-                // By its own partition's watermark, it could come after what its key has since sent to a new one.
+                boolean isLast = i == stage.onLate().size() - 1;
+                boolean keepsItsTime =
+                        isLast && versionLoads != null && batch.offsets()[index] < versionLoads.endOf(partition);
+                // Its own partition's watermark may be higher. That goes in the mark, since its key's next change may
+                // pull it ahead.
                 timestampMillis = keepsItsTime ? timestampMillis : Math.max(timestampMillis, watermark.millis() + 1);
+                if (isLast) {
+                    sourceMark = marker.markOfChange(
+                            batch,
+                            index,
+                            keepsItsTime ? OptionalLong.empty() : OptionalLong.of(timestampMillis),
+                            watermark,
+                            places);
+                }
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;
@@ -667,7 +684,7 @@ public final class JobCall<K, V>
                 || places.placeOf(batch, index, watermark).watermark().hasReached(limitMillis);
     }
 
-    private Outcome callForTimer(CachedKey ofKey, Timer due) throws Exception {
+    private Outcome callForTimer(KeyHandle ofKey, Timer due) throws Exception {
         Optional<JoinTimer> ofJoin = stage.isInternal() ? JoinTimer.of(due) : Optional.empty();
         if (ofJoin.isEmpty()) {
             callTimerFunction(ofKey, due);
@@ -682,7 +699,7 @@ public final class JobCall<K, V>
                 : joinHeld(ofKey, ofJoin.get(), event);
     }
 
-    private Outcome joinHeld(CachedKey ofKey, JoinTimer due, JoinState.HeldEvent event) {
+    private Outcome joinHeld(KeyHandle ofKey, JoinTimer due, JoinState.HeldEvent event) {
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
         lookups.beginHeld(event.source());
@@ -704,7 +721,7 @@ public final class JobCall<K, V>
         }
     }
 
-    private void callTimerFunction(CachedKey ofKey, Timer due) throws Exception {
+    private void callTimerFunction(KeyHandle ofKey, Timer due) throws Exception {
         TimerFunction<K> function = stage.onTimer();
         if (function == null) {
             throw new IllegalStateException("a timer is due, but stage " + stage.name() + " has no onTimer(...)");
@@ -756,11 +773,11 @@ public final class JobCall<K, V>
                 .decode(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
     }
 
-    private boolean isTooLarge(CachedKey key) {
+    private boolean isTooLarge(KeyHandle key) {
         return key.bytes().length + bytesMadeFor(key) > Settings.MAX_EVENT_BYTES;
     }
 
-    private long bytesMadeFor(CachedKey key) {
+    private long bytesMadeFor(KeyHandle key) {
         return emissions.bytes() + access.writes().bytes() + timers.bytes(key.bytes().length);
     }
 

@@ -129,6 +129,7 @@ public final class Cluster {
         kafka.observe(new FalseAlarms(kafka));
         kafka.grow(TOPICS.control(), 1);
         kafka.grow(TOPICS.journal(), world.dice().between(1, 4));
+        kafka.grow(TOPICS.ticks(), 1);
         for (int i = 1; i <= scenario.controllers(); i++) {
             controllers.add(new Machine(world, "c" + i, null));
         }
@@ -383,6 +384,11 @@ public final class Cluster {
     /** Controllers that start from now on have {@code --feature-level}. */
     public void pinFeatureLevel(int level) {
         levels.pin(level);
+    }
+
+    /** Takes the pin away, and asks for the latest level until a leader answers. */
+    public void raiseFeatureLevel(Client client) {
+        levels.raise(client);
     }
 
     public void unpinFeatureLevel() {
