@@ -1,9 +1,9 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.spi.Combiner;
+import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeyUse;
-import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -1,6 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.Ttl;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Pipeline;
