@@ -2,6 +2,8 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.Expiry;
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,7 +23,7 @@ public final class Stage<K, V> {
     private final @Nullable TimerFunction<K> onTimer;
     private final List<KeyedFunction<K, V>> onLate;
 
-    private Stage(StageParts<K, V> parts, KeyedFunction<K, V> ownFunction) {
+    Stage(StageParts<K, V> parts, KeyedFunction<K, V> ownFunction) {
         this.parts = parts;
         this.ownFunction = ownFunction;
         this.function = parts.expiry.aroundEvents(ownFunction);
@@ -53,7 +55,37 @@ public final class Stage<K, V> {
 
     /** Whether all the records of a key come to one partition in the same bytes. */
     public boolean admitsState() {
-        return parts.partitioner != Partitioner.NONE && !hasKeysWithSchemaIds();
+        return parts.partitioner != Partitioner.NONE && !hasKeysWithSchemaIds() && !parts.isFront;
+    }
+
+    /** Whether it would find its state by bytes that senders can write in several ways. */
+    public boolean hasKeysWithSeveralSpellings() {
+        return !parts.isInternal && admitsState() && parts.keyCodec.hasSeveralSpellings();
+    }
+
+    public KeyLayout keyLayout() {
+        return parts.keyLayout;
+    }
+
+    /** Whether it only reads the topic of a {@linkplain KeyLayout#REKEYED re-keyed} stage. */
+    public boolean isFront() {
+        return parts.isFront;
+    }
+
+    public KeyUse keyUse() {
+        return parts.keyUse;
+    }
+
+    /** What it becomes under a layout, senders first. */
+    List<Stage<?, ?>> laidOut(KeyLayout layout) {
+        return layout == KeyLayout.REKEYED
+                ? new Rekeying<>(parts, ownFunction).stages()
+                : List.of(changed(copy -> copy.keyLayout = layout));
+    }
+
+    Stage<K, V> afterFrontsOf(List<String> rekeyed) {
+        TableLookup<K, V> lookup = parts.tableLookup;
+        return lookup == null ? this : changed(copy -> copy.tableLookup = Rekeying.afterFronts(lookup, rekeyed));
     }
 
     private boolean hasKeysWithSchemaIds() {
@@ -258,6 +290,7 @@ public final class Stage<K, V> {
     /** Collects the parts of a stage; {@link #process} finishes it. */
     public static final class Builder<K, V> {
         private final StageParts<K, V> parts;
+        private @Nullable KeyUse operatorsUse;
 
         Builder(String input, boolean isInternal, Codec<K> keyCodec, Codec<V> valueCodec) {
             parts = new StageParts<>(input, isInternal, keyCodec, valueCodec);
@@ -457,6 +490,12 @@ public final class Stage<K, V> {
             return this;
         }
 
+        /** Not for jobs. A pipeline says what its operators do with a key, and that the stage has no other timers. */
+        public Builder<K, V> usingKeysFor(KeyUse use) {
+            operatorsUse = use;
+            return this;
+        }
+
         /** Not for jobs. See {@link Stage#combiner}. */
         public Builder<K, V> combiningWith(Combiner<V, ?> combiner) {
             parts.combiner = combiner;
@@ -490,6 +529,9 @@ public final class Stage<K, V> {
         /** Returns a job of this one stage. */
         public Job process(KeyedFunction<K, V> function) {
             StageParts<K, V> built = parts.clone();
+            built.keyUse = operatorsUse != null
+                    ? operatorsUse
+                    : parts.onTimer == null ? KeyUse.STATE : KeyUse.TIMERS_AMONG_EVENTS;
             built.states = List.copyOf(parts.expiry.asStored(parts.states));
             built.view = parts.expiry.aroundReads(parts.view);
             return new Job(List.of(new Stage<>(built, function)));

@@ -5,14 +5,24 @@ import dev.tidewater.adapters.kafka.KafkaCheck;
 import dev.tidewater.adapters.kafka.KafkaLog;
 import dev.tidewater.adapters.kafka.KafkaSetupException;
 import dev.tidewater.adapters.kafka.KafkaTopics;
+import dev.tidewater.adapters.runtime.EventLoop;
 import dev.tidewater.adapters.snapshots.OpenStore;
 import dev.tidewater.adapters.snapshots.Stores;
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.controller.KeyLayoutLookup;
+import dev.tidewater.engine.controller.log.ControlLogReader;
+import dev.tidewater.engine.controller.log.ControlState;
+import dev.tidewater.engine.port.ObjectStore;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.LoadedJob;
 import dev.tidewater.node.state.StoredSavepoints;
 import java.io.IOException;
@@ -25,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -71,7 +82,24 @@ public final class Services {
     public static KafkaCheck.Findings checkKafka(
             KafkaAccess access, LoadedJob loaded, OptionalInt partitions, OptionalInt replicas) {
         requireReachable(access);
-        return KafkaCheck.run(access.clientConfig(), loaded.topics(), loaded.job(), partitions, replicas);
+        Job job = KeyLayouts.matterTo(loaded.job())
+                ? loaded.laidOutBy(keyLayoutsOf(loaded.topics(), access)).job()
+                : loaded.job();
+        return KafkaCheck.run(access.clientConfig(), loaded.topics(), job, partitions, replicas);
+    }
+
+    /** Those of a new job, unless a control log shows others. The check itself says why one cannot be read. */
+    private static KeyLayouts keyLayoutsOf(Topics topics, KafkaAccess access) {
+        CompletableFuture<Result<Optional<ControlState>>> answer = new CompletableFuture<>();
+        try (EventLoop loop = new EventLoop("check", answer::completeExceptionally);
+                KafkaLog log = KafkaLog.connect(access.clientConfig(), loop)) {
+            loop.execute(() -> ControlLogReader.read(loop, log, topics.control(), answer::complete));
+            return answer.join() instanceof Result.Ok<Optional<ControlState>>(Optional<ControlState> state)
+                    ? state.filter(ControlState::isCreated)
+                            .map(created -> KeyLayoutLookup.recordedIn(created, topics))
+                            .orElse(KeyLayouts.OF_NEW_JOB)
+                    : KeyLayouts.OF_NEW_JOB;
+        }
     }
 
     private static void requireReachable(KafkaAccess access) {
@@ -121,6 +149,38 @@ public final class Services {
 
     static KafkaLog openLog(NodeConfig config, Executor loop) {
         return KafkaLog.connect(config.kafka().clientConfig(), loop);
+    }
+
+    /** Waits until there is a record of how the job finds its keys, or a controller is free to choose. */
+    static KeyLayouts awaitKeyLayouts(
+            NodeConfig config,
+            Optional<Integer> levelOfNewJob,
+            EventLoop loop,
+            Tasks tasks,
+            ObjectStore store,
+            Consumer<Optional<String>> waitsFor) {
+        Inheritance given = config.loaded().choice().inheritance();
+        KeyLayoutLookup lookup = new KeyLayoutLookup(
+                config.loaded().topics(),
+                given.recoveredJob().filter(job -> !given.abandonedJobs().contains(job)),
+                given.savepoint().map(SavepointId::new),
+                levelOfNewJob);
+        AtomicReference<KeyLayouts> found = new AtomicReference<>();
+        try (KafkaLog log = openLog(config, loop)) {
+            await(waitsFor, () -> {
+                CompletableFuture<Result<KeyLayouts>> answer = new CompletableFuture<>();
+                loop.execute(() -> lookup.find(loop, log, tasks, store, answer::complete));
+                return switch (answer.join()) {
+                    case Result.Ok<KeyLayouts>(KeyLayouts layouts) -> {
+                        found.set(layouts);
+                        yield Optional.empty();
+                    }
+                    case Result.Failed<KeyLayouts> failed ->
+                        Optional.of("cannot tell yet how the job finds its keys: " + failed.detail());
+                };
+            });
+        }
+        return Objects.requireNonNull(found.get());
     }
 
     static void awaitController(NodeConfig config, Consumer<Optional<String>> waitsFor) {
