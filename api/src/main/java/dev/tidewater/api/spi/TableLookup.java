@@ -21,6 +21,8 @@ public interface TableLookup<K, V> {
 
     Sides sides();
 
+    TableLookup<K, V> withSides(Sides others);
+
     /** Whether all of a key's events come from that same key of one input, and so reach the join in the order in which they reached Kafka. */
     default boolean keepsArrivalOrder() {
         return false;
