@@ -35,6 +35,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new job's first stage gives all spellings of a key one state, and shows its code each record as the sender wrote it. */
 class RekeyedStageTest {
@@ -136,6 +137,20 @@ class RekeyedStageTest {
                 .writing(OUT)
                 .process((key, _, context) ->
                         context.emit(OUT, key, "" + context.timers().isLate(context.timestampMillis()))));
+
+        readings.send(OTHER, 1L, 9000).send(OTHER, 1L, 2000).send(OWN, 1L, 2000);
+
+        assertThat(results()).containsExactly("false", "true", "false");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andIsLateEventSaysSo(boolean allowsLateness) {
+        EventTime<Long> time = EventTime.ofRecords(Duration.ZERO);
+        start(() -> reading()
+                .eventTime(allowsLateness ? time.lateTo("late").allowingLateness(Duration.ofMinutes(1)) : time)
+                .writing(OUT)
+                .process((key, _, context) -> context.emit(OUT, key, "" + context.isLateEvent())));
 
         readings.send(OTHER, 1L, 9000).send(OTHER, 1L, 2000).send(OWN, 1L, 2000);
 

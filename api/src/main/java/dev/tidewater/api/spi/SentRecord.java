@@ -28,7 +28,7 @@ public record SentRecord(
         int call) {
     public static final int ON_TIME = -1;
 
-    /** It was late, and its stage has no late topic. */
+    /** It was late, and its stage has no late topic or allows that much. */
     public static final int LATE = -2;
 
     public static final Codec<SentRecord> CODEC = new Layout();
