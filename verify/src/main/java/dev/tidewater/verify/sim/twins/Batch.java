@@ -46,7 +46,7 @@ final class Batch {
         this.history = history;
         this.observed = observed;
         this.coverage = coverage;
-        this.rules = new RowRules(recipe, history.gaps());
+        this.rules = new RowRules(recipe, script, history);
         this.answers = new Answers(recipe);
         for (String topic : Script.TOPICS) {
             watermarks.put(topic, new Watermarks(scenario, script.in(topic).toList(), history.growthsOf(topic)));

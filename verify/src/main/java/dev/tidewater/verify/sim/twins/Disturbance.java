@@ -24,7 +24,12 @@ public enum Disturbance {
     GRAPH_CHANGE,
     RESTORE,
     /** The job has begun at the last released feature level, which an operator raises in the midst of the other disturbances. */
-    LEVEL_RAISE;
+    LEVEL_RAISE,
+    /** This and the rest are {@link Troubles}. */
+    CLOCK_JUMP,
+    PAUSE,
+    ONE_CONTROLLER_DOWN,
+    ELECTION;
 
     /** Whether the workers go on reading all their partitions meanwhile. */
     boolean sparesWorkers() {

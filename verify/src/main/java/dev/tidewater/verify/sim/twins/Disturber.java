@@ -14,12 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Puts a twin through one disturbance after another while its script is sent. The next often comes before the job has caught up. */
 public final class Disturber {
-    private static final Logger LOG = LoggerFactory.getLogger(Disturber.class);
     private static final int MAX_PARTITIONS = 6;
 
     /** Most wrong answers have needed a backlog, so it comes more often than the others. */
@@ -44,12 +41,14 @@ public final class Disturber {
     private final Cluster cluster;
     private final Dice dice;
     private final Witnesses witnesses;
+    private final Troubles troubles;
 
     public Disturber(Twin twin) {
         this.twin = twin;
         this.cluster = twin.cluster;
         this.dice = twin.world.dice().fork();
         this.witnesses = new Witnesses(twin);
+        this.troubles = new Troubles(twin, witnesses, dice);
     }
 
     /** Starts the job too. */
@@ -74,6 +73,10 @@ public final class Disturber {
         }
         twin.startWorkers();
         while (twin.nowMillis() < twin.script.endMillis()) {
+            if (recipe.troubles() != Troubles.Kind.NONE && !awaitsGrowth()) {
+                troubles.beginOne(recipe.troubles());
+                pass(dice.spread(10, 2_000));
+            }
             inflict(dice.pick(awaitsGrowth() ? UNDER_A_LEADER : OF_A_RUNNING_JOB));
             pass(dice.spread(200, 6_000));
         }
@@ -88,18 +91,12 @@ public final class Disturber {
     }
 
     private void raiseLevel() {
-        note(Disturbance.LEVEL_RAISE);
+        twin.note(Disturbance.LEVEL_RAISE);
         cluster.raiseFeatureLevel(twin.operator.client());
     }
 
-    private void note(Disturbance disturbance) {
-        LOG.info("disturbance: {}", disturbance);
-        twin.history.disturbances().add(disturbance);
-        twin.world.coverage().reached(disturbance);
-    }
-
     private void inflict(Disturbance disturbance) {
-        note(disturbance);
+        twin.note(disturbance);
         Runnable over = disturbance.sparesWorkers() ? () -> {} : witnesses.unsettleWorkers();
         switch (disturbance) {
             case LATE_CREATION, LATE_WORKERS -> pass(Twin.HEAD_START.toMillis() + dice.uniform(1_000, 15_000));
@@ -142,12 +139,14 @@ public final class Disturber {
                 // A savepoint does not keep what the job knew of the records that it had yet to read.
                 long fromMillis = twin.history.oldestArrivalFrom(committedOffsets(), twin.inputs(), twin.nowMillis());
                 SavepointId savepoint = twin.stop();
+                troubles.endAll();
                 disturbTopics();
                 cluster.destroyJob();
                 twin.restore(savepoint);
                 witnesses.missedAllSince(fromMillis);
             }
-            case LEVEL_RAISE -> throw new IllegalArgumentException("the level rises beside the other disturbances");
+            case LEVEL_RAISE, CLOCK_JUMP, PAUSE, ONE_CONTROLLER_DOWN, ELECTION ->
+                throw new IllegalArgumentException(disturbance + " comes beside the chain, and not in it");
         }
         over.run();
     }

@@ -10,7 +10,12 @@ import java.util.stream.Stream;
 
 /** A chain of operators over the uses, and the kind of traffic that it gets. It is drawn from those whose answers the manual fixes. */
 public record Recipe(
-        Traffic traffic, boolean acceptsCompaction, boolean raisesLevel, boolean hasLateWorkers, List<Step> steps) {
+        Traffic traffic,
+        boolean acceptsCompaction,
+        boolean raisesLevel,
+        boolean hasLateWorkers,
+        Troubles.Kind troubles,
+        List<Step> steps) {
     /** How many seeds it takes to give one to each trait and each step, and a few to chance alone. */
     public static final int ROUND = 48;
 
@@ -38,16 +43,17 @@ public record Recipe(
 
     private static Recipe firstOf(long seed, Predicate<Recipe> isWanted) {
         Dice dice = new Dice(~seed);
-        return Stream.generate(() -> drawAny(dice))
+        Dice ofTroubles = new Dice(seed);
+        return Stream.generate(() -> drawAny(dice, Troubles.Kind.draw(ofTroubles)))
                 .filter(Recipe::isCoherent)
                 .filter(isWanted)
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static Recipe drawAny(Dice dice) {
-        Recipe recipe =
-                new Recipe(Traffic.draw(dice), dice.chance(0.85), dice.chance(0.15), dice.chance(0.45), List.of());
+    private static Recipe drawAny(Dice dice, Troubles.Kind troubles) {
+        Recipe recipe = new Recipe(
+                Traffic.draw(dice), dice.chance(0.85), dice.chance(0.15), dice.chance(0.45), troubles, List.of());
         for (int left = dice.between(1, 4); left > 0 && !recipe.endsWithUpdates(); left--) {
             List<Step> possible = Stream.concat(
                             Stream.of(Step.values()),
@@ -113,7 +119,7 @@ public record Recipe(
     }
 
     private Recipe with(List<Step> otherSteps) {
-        return new Recipe(traffic, acceptsCompaction, raisesLevel, hasLateWorkers, otherSteps);
+        return new Recipe(traffic, acceptsCompaction, raisesLevel, hasLateWorkers, troubles, otherSteps);
     }
 
     boolean endsWith(Step step) {
@@ -127,6 +133,7 @@ public record Recipe(
                 && (!traffic.hasBusyTariffs() || has(Step.BROADCAST_LOOKUP))
                 && (traffic.hasEventTime() || !(waitsForTheWatermark() || has(Step.EXPIRING_STATE)))
                 && (!traffic.hasLateRates() || has(Step.JOIN_AS_OF))
+                && !(troubles == Troubles.Kind.WRONG_CLOCKS && has(Step.WATCHDOG))
                 && !(raisesLevel && traits().anyMatch(Trait::needsTheLatestLevel));
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim.twins;
 
 import dev.tidewater.verify.sim.twins.Gaps.Gap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -31,23 +32,47 @@ final class RowRules {
     }
 
     private final Recipe recipe;
+    private final Script script;
+    private final History history;
     private final Gaps gaps;
 
-    RowRules(Recipe recipe, Gaps gaps) {
+    RowRules(Recipe recipe, Script script, History history) {
         this.recipe = recipe;
-        this.gaps = gaps;
+        this.script = script;
+        this.history = history;
+        this.gaps = history.gaps();
     }
 
     /** @param isDirect whether the call is an event's, and no {@code keyBy} has merged partitions before it */
     Permitted forLookup(List<Sent> changes, Cause cause, boolean isDirect) {
         Sent earliest = cause.earliest();
         Optional<Gap> unwatched = gaps.around(earliest);
+        boolean isKnownSlow = isDirect && isKnownSlowInAGap(earliest);
         long latestMillis = latestForLookup(cause.latest(), isDirect);
         return permit(
                 changes,
                 change -> change.arrivalMillis() < earliest.sentMillis()
-                        && (unwatched.isEmpty() || isSureIn(unwatched.get(), change, earliest)),
+                        && (unwatched.isEmpty()
+                                || isSureIn(unwatched.get(), change, earliest)
+                                || (isKnownSlow && change.stampMillis() == change.sentMillis())),
                 change -> change.sentMillis() <= latestMillis);
+    }
+
+    /**
+     * Whether a use in a gap is from a slow clock that has not newly gone wrong: its key had shown the same plain error to a job that watched.
+     * After an outage or an election, such a use may be taken for one that was held.
+     */
+    boolean isKnownSlowInAGap(Sent use) {
+        long errorMillis = use.sentMillis() - use.stampMillis();
+        return errorMillis > 3 * WINDOW_MILLIS
+                && gaps.around(use).isPresent()
+                && Collections.disjoint(
+                        history.disturbances(), List.of(Disturbance.BACKLOG_OF_ONE_TOPIC, Disturbance.ELECTION))
+                && script.in(Script.USES)
+                        .anyMatch(earlier -> earlier.key().equals(use.key())
+                                && earlier.sentMillis() < use.sentMillis()
+                                && earlier.sentMillis() - earlier.stampMillis() == errorMillis
+                                && gaps.around(earlier).isEmpty());
     }
 
     Permitted forJoin(List<Sent> changes, Sent event) {

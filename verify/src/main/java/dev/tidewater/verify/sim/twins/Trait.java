@@ -5,7 +5,7 @@ import dev.tidewater.verify.sim.twins.Traffic.Senders;
 import java.util.Optional;
 
 /**
- * A meeting of operators and traffic that chance seldom brings about, so each has its share of the seeds.
+ * A meeting of operators with traffic or faults that chance seldom brings about, so each has its share of the seeds.
  * {@code simulate --job TWINS --trait NAME} gives one of them all the seeds, even if it is exempt.
  */
 public enum Trait {
@@ -28,7 +28,9 @@ public enum Trait {
     LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION,
     LATE_USES_WITH_A_TIME_TO_LIVE,
     TIMERS_IN_PROCESSING_TIME,
-    LEVEL_RAISED_MIDWAY;
+    LEVEL_RAISED_MIDWAY,
+    NODES_THAT_STALL,
+    NODES_WITH_WRONG_CLOCKS;
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
@@ -118,6 +120,8 @@ public enum Trait {
                 traffic.allowsLateness() && recipe.has(Step::givesUpdates, Trait::hasFunctionBehindAKeyBy);
             case LATE_USES_WITH_A_TIME_TO_LIVE -> traffic.allowsLateness() && recipe.has(Step.EXPIRING_STATE);
             case TIMERS_IN_PROCESSING_TIME -> recipe.has(Step.WATCHDOG);
+            case NODES_THAT_STALL -> recipe.troubles() == Troubles.Kind.STALLS && (looksUp || joins);
+            case NODES_WITH_WRONG_CLOCKS -> recipe.troubles() == Troubles.Kind.WRONG_CLOCKS && (looksUp || joins);
             case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && (looksUp || joins);
         };
     }

@@ -110,6 +110,12 @@ public final class Twin {
         return new Batch(recipe(), script, scenario, history, observed, coverage).judge();
     }
 
+    void note(Disturbance disturbance) {
+        LOG.info("disturbance: {}", disturbance);
+        history.disturbances().add(disturbance);
+        world.coverage().reached(disturbance);
+    }
+
     long nowMillis() {
         return world.timeline().wallMillis();
     }

@@ -24,6 +24,7 @@ final class Witnesses {
 
     private final Twin twin;
     private final Map<Machine, Life> lives = new HashMap<>();
+    private final Map<Machine, Integer> absences = new HashMap<>();
     private int disturbancesOfWorkers;
     private long disturbedUntilMillis;
     private boolean areWorkersSettled;
@@ -68,6 +69,17 @@ final class Witnesses {
         };
     }
 
+    /** Returns what says that the machine runs again. A controller that is away may be the leader, whose heir may fence workers. */
+    Runnable lose(Machine machine) {
+        Runnable over = unsettleWorkers();
+        absences.merge(machine, 1, Integer::sum);
+        return () -> {
+            absences.merge(machine, -1, Integer::sum);
+            lives.remove(machine);
+            over.run();
+        };
+    }
+
     void missedAllSince(long fromMillis) {
         twin.history.gaps().add(fromMillis, twin.nowMillis() + START_MILLIS);
     }
@@ -75,6 +87,8 @@ final class Witnesses {
     private boolean hasStarted(Machine machine, long nowMillis) {
         Life life = lives.merge(
                 machine, new Life(machine.lives(), nowMillis), (old, now) -> old.number() == now.number() ? old : now);
-        return machine.alive() && nowMillis >= life.sinceMillis() + START_MILLIS;
+        return machine.alive()
+                && absences.getOrDefault(machine, 0) == 0
+                && nowMillis >= life.sinceMillis() + START_MILLIS;
     }
 }
