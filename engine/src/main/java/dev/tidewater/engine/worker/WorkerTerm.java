@@ -46,6 +46,7 @@ import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
 import dev.tidewater.engine.worker.task.TaskContext;
 import dev.tidewater.engine.worker.term.TermContext;
+import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -177,8 +178,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 first.trust().orElse(Trust.USUAL),
                 layout,
                 ports.loop(),
+                termContext.memory(),
                 clock,
                 broadcasts,
+                InputOrder.of(ports, topics, job, layout.instance(), this::wake),
                 draft::maxRecordBytes);
         this.taskContext = new TaskContext(
                 termContext,

@@ -11,9 +11,11 @@ import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ public final class TableGate implements Gate {
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
+    private final @Nullable RecordWindows windows;
     private final BroadcastRecorder recorder;
     private boolean isStopped;
 
@@ -44,6 +47,7 @@ public final class TableGate implements Gate {
         this.progress = progress;
         this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
         this.broadcasts = broadcasts;
+        this.windows = progress instanceof ConfirmedEnds ends ? ends.windows() : null;
         this.recorder = new BroadcastRecorder(lookups);
     }
 
@@ -71,11 +75,20 @@ public final class TableGate implements Gate {
 
     @Override
     public boolean admitsEvent() {
-        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs)) && admitsAhead(input.headBatch());
+        // The window is asked for first, so that its question to Kafka goes out with that of the tables.
+        boolean hasWindow = windows == null || windows.admits(input.headBatch(), input.headIndex());
+        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs))
+                && areTablesReadFor(input.headBatch())
+                && hasWindow;
     }
 
     /** Whether the events of a batch may be started ahead of their turns. */
     public boolean admitsAhead(InputBatch batch) {
+        boolean hasWindows = windows == null || windows.admits(batch);
+        return areTablesReadFor(batch) && hasWindows;
+    }
+
+    private boolean areTablesReadFor(InputBatch batch) {
         return broadcasts == null || broadcasts.admitsEvent(batch.readNanos());
     }
 
