@@ -29,7 +29,8 @@ public enum Disturbance {
     CLOCK_JUMP,
     PAUSE,
     ONE_CONTROLLER_DOWN,
-    ELECTION;
+    ELECTION,
+    TICK_LOSSES;
 
     /** Whether the workers go on reading all their partitions meanwhile. */
     boolean sparesWorkers() {

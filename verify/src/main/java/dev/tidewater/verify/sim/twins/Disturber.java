@@ -145,7 +145,7 @@ public final class Disturber {
                 twin.restore(savepoint);
                 witnesses.missedAllSince(fromMillis);
             }
-            case LEVEL_RAISE, CLOCK_JUMP, PAUSE, ONE_CONTROLLER_DOWN, ELECTION ->
+            case LEVEL_RAISE, CLOCK_JUMP, PAUSE, ONE_CONTROLLER_DOWN, ELECTION, TICK_LOSSES ->
                 throw new IllegalArgumentException(disturbance + " comes beside the chain, and not in it");
         }
         over.run();

@@ -90,6 +90,11 @@ public record Recipe(
         return with(steps.subList(0, index));
     }
 
+    /** Whether some step depends on the order in which two topics got their records. */
+    boolean goesByArrival() {
+        return has(Step.JOIN) || has(Step.BROADCAST_LOOKUP);
+    }
+
     boolean waitsForTheWatermark() {
         return steps.stream().anyMatch(Step::waitsForTheWatermark);
     }
@@ -128,8 +133,7 @@ public record Recipe(
 
     /** Its traffic must have no oddity that its steps cannot feel, and it must need no later feature level than it begins with. */
     private boolean isCoherent() {
-        boolean feelsSenders = has(Step.JOIN) || has(Step.BROADCAST_LOOKUP);
-        return (traffic.hasSoundSenders() || feelsSenders)
+        return (goesByArrival() || (traffic.hasSoundSenders() && troubles != Troubles.Kind.LOST_TICKS))
                 && (!traffic.hasBusyTariffs() || has(Step.BROADCAST_LOOKUP))
                 && (traffic.hasEventTime() || !(waitsForTheWatermark() || has(Step.EXPIRING_STATE)))
                 && (!traffic.hasLateRates() || has(Step.JOIN_AS_OF))

@@ -30,7 +30,8 @@ public enum Trait {
     TIMERS_IN_PROCESSING_TIME,
     LEVEL_RAISED_MIDWAY,
     NODES_THAT_STALL,
-    NODES_WITH_WRONG_CLOCKS;
+    NODES_WITH_WRONG_CLOCKS,
+    LOST_TICKS;
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
@@ -120,9 +121,10 @@ public enum Trait {
                 traffic.allowsLateness() && recipe.has(Step::givesUpdates, Trait::hasFunctionBehindAKeyBy);
             case LATE_USES_WITH_A_TIME_TO_LIVE -> traffic.allowsLateness() && recipe.has(Step.EXPIRING_STATE);
             case TIMERS_IN_PROCESSING_TIME -> recipe.has(Step.WATCHDOG);
-            case NODES_THAT_STALL -> recipe.troubles() == Troubles.Kind.STALLS && (looksUp || joins);
-            case NODES_WITH_WRONG_CLOCKS -> recipe.troubles() == Troubles.Kind.WRONG_CLOCKS && (looksUp || joins);
-            case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && (looksUp || joins);
+            case NODES_THAT_STALL -> recipe.troubles() == Troubles.Kind.STALLS && recipe.goesByArrival();
+            case NODES_WITH_WRONG_CLOCKS -> recipe.troubles() == Troubles.Kind.WRONG_CLOCKS && recipe.goesByArrival();
+            case LOST_TICKS -> recipe.troubles() == Troubles.Kind.LOST_TICKS;
+            case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && recipe.goesByArrival();
         };
     }
 

@@ -1,7 +1,9 @@
 package dev.tidewater.verify.sim.twins;
 
 import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.faults.TickLosses;
 import dev.tidewater.verify.sim.world.Dice;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,10 +17,12 @@ final class Troubles {
         /** Nodes are paused, a controller stays down, and an input's partitions elect new leaders. */
         STALLS,
         /** The time of day jumps on one node or another. */
-        WRONG_CLOCKS;
+        WRONG_CLOCKS,
+        /** The topic of ticks loses records or is out of reach, so any time may be a gap. */
+        LOST_TICKS;
 
         static Kind draw(Dice dice) {
-            return dice.chance(0.6) ? NONE : dice.pick(List.of(STALLS, WRONG_CLOCKS));
+            return dice.chance(0.6) ? NONE : dice.pick(List.of(STALLS, STALLS, WRONG_CLOCKS, LOST_TICKS));
         }
     }
 
@@ -35,9 +39,12 @@ final class Troubles {
 
     /** Begins one, which ends by itself within seconds. A wrong clock stays until its node restarts. */
     void beginOne(Kind kind) {
-        Disturbance disturbance = kind == Kind.WRONG_CLOCKS
-                ? Disturbance.CLOCK_JUMP
-                : dice.pick(List.of(Disturbance.PAUSE, Disturbance.ONE_CONTROLLER_DOWN, Disturbance.ELECTION));
+        Disturbance disturbance = switch (kind) {
+            case NONE -> throw new IllegalArgumentException("the recipe has no troubles");
+            case STALLS -> dice.pick(List.of(Disturbance.PAUSE, Disturbance.ONE_CONTROLLER_DOWN, Disturbance.ELECTION));
+            case WRONG_CLOCKS -> Disturbance.CLOCK_JUMP;
+            case LOST_TICKS -> Disturbance.TICK_LOSSES;
+        };
         twin.note(disturbance);
         switch (disturbance) {
             case CLOCK_JUMP ->
@@ -52,6 +59,10 @@ final class Troubles {
                 Machine controller = dice.pick(twin.cluster.controllers());
                 controller.kill();
                 keepAway(controller, () -> twin.cluster.boot(controller));
+            }
+            case TICK_LOSSES -> {
+                new TickLosses(twin.world.timeline(), dice, twin.cluster.kafka()).strikeWithin(5 * Timeline.SECONDS);
+                twin.history.gaps().add(0, twin.script.records().getLast().arrivalMillis());
             }
             default ->
                 twin.cluster.kafka().takeOffline(dice.pick(twin.inputs())).run();

@@ -18,6 +18,7 @@ import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.check.TickChecker;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -78,6 +79,9 @@ public final class Twin {
         this.patience = Patience.forSavepoints(world, cluster);
         cluster.deployEach(machine -> installed.computeIfAbsent(machine, _ -> build), this::onRefusal);
         cluster.kafka().observe((partition, _, entry) -> collect(partition, entry));
+        if (recipe.goesByArrival()) {
+            cluster.kafka().observe(new TickChecker(cluster));
+        }
         Script.TOPICS.forEach(topic -> cluster.kafka().grow(topic, scenario.partitions()));
         cluster.kafka().grow(Script.TARIFFS, 1);
         script.records().forEach(sent -> at(sent.arrivalMillis(), () -> send(sent)));
