@@ -53,16 +53,15 @@ final class Choices {
                 .rows()
                 .contains(row);
         String fault = row.isEmpty() ? "finds no row" : isTooOld ? "misses a change" : "sees a later change";
-        return Optional.of("%s %s: %s of %s has %s and not one of %s, for %s"
+        return Optional.of("%s %s: %s of %s has %s and not one from %s to %s, for %s"
                 .formatted(
                         recipe.steps().get(step),
                         fault,
                         item.text(),
                         item.key(),
                         row.orElse(Step.NO_ROW),
-                        permitted.rows().stream()
-                                .map(it -> it.orElse(Step.NO_ROW))
-                                .toList(),
+                        permitted.rows().getFirst().orElse(Step.NO_ROW),
+                        permitted.rows().getLast().orElse(Step.NO_ROW),
                         item.cause().latest()));
     }
 

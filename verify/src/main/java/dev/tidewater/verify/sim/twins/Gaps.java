@@ -27,6 +27,11 @@ final class Gaps {
         byStart.put(gap.fromMillis(), gap);
     }
 
+    @Override
+    public String toString() {
+        return byStart.values().toString();
+    }
+
     Optional<Gap> around(Sent sent) {
         return Optional.ofNullable(byStart.floorEntry(sent.arrivalMillis()))
                 .map(Map.Entry::getValue)

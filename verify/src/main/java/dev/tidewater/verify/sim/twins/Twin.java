@@ -106,7 +106,10 @@ public final class Twin {
             String name = history.disturbances().isEmpty()
                     ? "the undisturbed twin"
                     : "the twin that had " + history.disturbances();
-            throw new Violation("P9", fault + "; in " + name + ", of " + recipe() + "; " + report());
+            throw new Violation(
+                    "P9",
+                    fault + "; with " + recipe() + ", in " + name + ", whose gaps were " + history.gaps() + "; "
+                            + report());
         });
     }
 
