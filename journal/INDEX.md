@@ -177,6 +177,7 @@
 - [NEXMark and a large key in a rescale](runs/nexmark.md)
 - [Every run of the check of the promises](runs/promise-checks.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
+- [Second readings of the tests that the fixes of order changed](runs/second-readings-of-the-order-tests.md)
 - [Failures of the shop job under operations](runs/shop-failures.md)
 - [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md)

@@ -41,6 +41,8 @@ The second was written from the design of the fixes, before any of them existed,
 
 **Each `Trait` and each `Step` has one seed in 48.** A trait that meets an open bug names that bug, and is then kept out of all ordinary seeds. `TwinsSimulationTest` expects it to fail, so a fix must delete the exemption.
 
+**Nodes have troubles of their own** in four seeds of ten, since nodes now record the order: pauses, a lone controller, elections, clocks that jump, and ticks that are lost.
+
 ### It fails on the engine of 9d552cb60
 The commit 49b9ecd6e has this check and that engine, with some classes renamed. Each line is `simulate --job TWINS --trait TRAIT --seeds 16` there. Times are shortened to their last six digits.
 
@@ -57,11 +59,14 @@ The check also found [TW7](../bugs/bug-TW7-lookup-behind-a-join-that-starts-late
 ### Wrong guesses
 - JX5 did not show in 48 seeds. A stage with event time has every read deny a growth, so the bug needs a stream without. It also needs records in the first half second, so scripts are now dense around a growth.
 - A topic that grew twice while no controller ran blocked the job. That was the check's operator, who named no numbers to `follow-input`, although the manual asks for them.
+- A controller was taken to watch from two seconds after its start. It needs a leader's clock first, and an election after an outage of all controllers took over four. It now counts once a leader answers, or after 8 s.
+- The raise of the level was taken to reach all nodes at once. A paused worker hears of it only when it wakes.
+- With sound senders, a lookup in a gap was held to one second even if a node's clock was wrong. A job cannot tell its own clock's error from its senders', and allows for either.
 
 ## What it leaves out
 - A stream with late records grows only once, after a quiet second and under a leader's eyes. Otherwise [nobody can know](../../docs/guarantees.md#what-the-job-cannot-know) which records came first.
 - Compaction and retention take only what the job has read. Every restore is from a stop, so nothing may repeat.
 - No job has `idleAfter`, or a time to live in processing time. No call takes any time, so timers cannot starve events.
-- In a gap, a sender with a wrong clock may miss a change even if calm had shown that clock. `BroadcastClocksTest` holds that case.
+- In a gap, a slow sender is held to miss nothing only if its own key had shown an error of over 1.2 s. `BroadcastClocksTest` has the other cases.
 - A window with updates ends its chain, and only its last value and revision are compared.
 - Topics begin with one or two partitions.

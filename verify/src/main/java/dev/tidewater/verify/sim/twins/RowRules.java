@@ -91,7 +91,8 @@ final class RowRules {
     }
 
     private long latestForLookup(Sent cause, boolean isDirect) {
-        boolean isSound = recipe.traffic().hasSoundSenders();
+        // A job measures a sender's clock by its own, so in a gap it allows for the error of either.
+        boolean isSound = recipe.traffic().hasSoundSenders() && recipe.troubles() != Troubles.Kind.WRONG_CLOCKS;
         // Below the latest level these may see any later table, and their keys then keep it.
         if (recipe.raisesLevel() && !(isSound && isDirect && !recipe.traffic().growsUses())) {
             return Long.MAX_VALUE;

@@ -1,0 +1,15 @@
+# Second readings of the tests that the fixes of order changed
+
+A test that is changed must stay as strict, and somebody who did not change it checks that. These are the verdicts on the tests that changed with ticks, cuts and turns.
+
+| commit | test | change | verdict |
+| --- | --- | --- | --- |
+| bbb99076d | `JoinBacklogTest.assertNothingIsKept` | It lets four minutes pass first. | As strict. A join now keeps rows for three minutes in every mode, and the test still shows that they go. |
+| 12c41c894 | `HttpSchemaRegistryTest`, `TtlTest` | A fixture answers one more path, and a helper is split. | As strict. No assertion changed. |
+| 96b8e4ad7 | `BroadcastStagesTest.aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked` | Its expected failure is gone, and nothing asserts the right rows. | Weaker, until turns let it assert them. |
+| 2d5ffd19b | two `itAsksAbout` tests of `BroadcastBacklogTest` | They run at level 2, and have counterparts at level 3 that assert the row and that nobody is asked. | As strict. |
+| 2d5ffd19b | `BroadcastClocksTest` | Ticks now cover its pauses and failovers, so its cases also run in a gap. | As strict. Without the added cases, the rule for gaps would have lost its tests. |
+| 39b731900 | `MovedKeysLatenessTest` | An event that a backlog counted is now late in both runs. | As strict. The answer changes on purpose: a job that kept up cannot count that event, and the twins must agree. |
+| 39b731900 | `ErasureInputsTest`, `HeldCorrectionsTest` | They stop the controllers too, and expect the same. | As strict. They need a growth with no cut, and a new case has one with a cut. |
+| 39b731900 | `IsLateAfterAGrowthTest` | One case asks `isLateEvent()` and takes any order. | As strict, since the other case now asserts the exact order with and without a growth. |
+| 39b731900 | `RecoveredFallbacksTest` | The store refuses copies of the control log. | As strict. The stale copy that it needs no longer comes about by itself. |
