@@ -56,8 +56,6 @@ public enum Trait {
 
                     case LATE_RATES_AFTER_A_GROWTH -> "ER1";
 
-                    case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
-
                     case TIMERS_IN_PROCESSING_TIME -> "RP7";
 
                     default -> null;
