@@ -82,6 +82,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             }
 
             @Override
+            public TableLookup<K, Either<V, Optional<T>>> withSides(TableLookup.Sides others) {
+                return asLookup(others, keepsArrivalOrder);
+            }
+
+            @Override
             public boolean keepsArrivalOrder() {
                 return keepsArrivalOrder;
             }
