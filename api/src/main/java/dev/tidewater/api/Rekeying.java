@@ -87,10 +87,14 @@ final class Rekeying<K, V> {
         }
     }
 
+    private boolean hasLateTopic() {
+        return whole.eventTime != null && whole.eventTime.lateTopic() != null;
+    }
+
     private boolean isLate(Context context) {
         return whole.eventTime != null
-                && whole.eventTime.lateTopic() == null
-                && context.timers().isLate(context.timestampMillis());
+                && (!hasLateTopic() || !whole.eventTime.allowedLateness().isZero())
+                && context.isLateEvent();
     }
 
     private Stage<K, SentRecord> back() {
@@ -121,15 +125,17 @@ final class Rekeying<K, V> {
         byte[] bytes = sent.value();
         V value = bytes == null ? null : whole.valueCodec.decodeInput(bytes, 0, bytes.length);
         KeyedFunction<K, V> receiver = sent.call() < 0 ? function : whole.onLate.get(sent.call());
-        receiver.process(key, value, new AsSent(context, whole.input, sent));
+        receiver.process(key, value, new AsSent(context, whole.input, sent, hasLateTopic()));
     }
 
     private static final class AsSent extends ForwardingContext {
         private final String input;
         private final SentRecord sent;
+        private final boolean hasLateTopic;
 
-        AsSent(Context plain, String input, SentRecord sent) {
+        AsSent(Context plain, String input, SentRecord sent, boolean hasLateTopic) {
             super(plain);
+            this.hasLateTopic = hasLateTopic;
             this.input = input;
             this.sent = sent;
         }
@@ -140,8 +146,13 @@ final class Rekeying<K, V> {
         }
 
         @Override
+        public boolean isLateEvent() {
+            return sent.call() != SentRecord.ON_TIME;
+        }
+
+        @Override
         public Timers timers() {
-            return sent.call() == SentRecord.LATE
+            return sent.call() == SentRecord.LATE && !hasLateTopic
                     ? new LateAtSource(plain.timers(), timestampMillis())
                     : plain.timers();
         }

@@ -8,10 +8,12 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SlicePosition;
+import dev.tidewater.engine.storage.checkpoint.SourceFloor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 
@@ -27,6 +29,34 @@ final class GrowthStarts {
     /** @param closings of the last epochs from before the growth, which hold each key of the stage once */
     static List<Growth.Start> after(List<Checkpoint> closings, PartitionIds ids) {
         return furthest(closings, ids, (_, _) -> true, new TreeMap<>());
+    }
+
+    /** The same, each with the watermark that its partition's own records give there. */
+    static List<Growth.Start> withWatermarksAfter(List<Checkpoint> closings, PartitionIds ids) {
+        Map<Integer, List<SourceFloor.Point>> points = new TreeMap<>();
+        for (Checkpoint closing : closings) {
+            closing.sources(ids.indexOf(closing.range().partition()))
+                    .forEach(source -> points.computeIfAbsent(source.partition(), _ -> new ArrayList<>())
+                            .addAll(pointsOf(closing.in(source), source)));
+        }
+        return after(closings, ids).stream()
+                .map(start -> new Growth.Start(
+                        start.partition(),
+                        start.fromHash(),
+                        start.offset(),
+                        Optional.of(SourceFloor.Point.highestAt(
+                                start.offset(), points.getOrDefault(start.partition(), List.of())))))
+                .toList();
+    }
+
+    /** What an added source has from its range says nothing of its partition, and must make no event of another range late. */
+    private static List<SourceFloor.Point> pointsOf(Checkpoint part, Source source) {
+        if (source.generation() > 0) {
+            return part.source().floor().map(SourceFloor::ofPartition).orElse(List.of());
+        }
+        return part.segments().stream()
+                .map(segment -> new SourceFloor.Point(segment.offset(), segment.watermark()))
+                .toList();
     }
 
     /**

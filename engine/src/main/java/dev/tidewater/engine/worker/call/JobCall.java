@@ -139,6 +139,9 @@ public final class JobCall<K, V>
     private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
     private Optional<SourceMark> sourceMark = Optional.empty();
 
+    /** If so, the call's time is later than its event's. */
+    private boolean isInLateFunction;
+
     private @Nullable KeyHandle key;
     private @Nullable Records records;
     private int index;
@@ -506,6 +509,17 @@ public final class JobCall<K, V>
     }
 
     @Override
+    public boolean isLateEvent() {
+        useContext();
+        if (timer != null) {
+            return JoinTimer.of(timer).isPresent() && timers.isLate(timestampMillis);
+        }
+        return isInLateFunction
+                || timers.isLate(timestampMillis)
+                || timers.hasReached(watermarkOfSource(), timestampMillis);
+    }
+
+    @Override
     public Optional<SourceMark> sourceMark() {
         return sourceMark;
     }
@@ -578,7 +592,11 @@ public final class JobCall<K, V>
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
         }
+        if (timers.isUnwinding() && timer == null) {
+            var _ = watermarkOfSource().millis();
+        }
         timers.begin(watermark, leastNowMillis);
+        isInLateFunction = false;
         emissions.clear();
         metrics.clear();
         replies.rewind();
@@ -641,7 +659,8 @@ public final class JobCall<K, V>
             refusal = KeyCheck.refusal(stage);
             throw refusal;
         }
-        if (isTooLate(batch)) {
+        if (isTooLate()) {
+            isInLateFunction = true;
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
                     // The last function may have changed them.
@@ -674,14 +693,18 @@ public final class JobCall<K, V>
     }
 
     /** A range that reads several partitions has the lowest of their watermarks, which depends on timing. The event's own does not. */
-    private boolean isTooLate(Records batch) {
+    private boolean isTooLate() {
         EventTime<V> time = stage.eventTime();
         if (time == null || time.lateTopic() == null) {
             return false;
         }
         long limitMillis = time.tooLateFrom(timestampMillis);
-        return watermark.hasReached(limitMillis)
-                || places.placeOf(batch, index, watermark).watermark().hasReached(limitMillis);
+        return watermark.hasReached(limitMillis) || watermarkOfSource().hasReached(limitMillis);
+    }
+
+    /** That of the event's own partition, just before it. */
+    private Watermark watermarkOfSource() {
+        return places.placeOf(Objects.requireNonNull(records), index, watermark).watermark();
     }
 
     private Outcome callForTimer(KeyHandle ofKey, Timer due) throws Exception {
