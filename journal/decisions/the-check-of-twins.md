@@ -63,6 +63,8 @@ The check also found [TW7](../bugs/bug-TW7-lookup-behind-a-join-that-starts-late
 - The raise of the level was taken to reach all nodes at once. A paused worker hears of it only when it wakes.
 - With sound senders, a lookup in a gap was held to one second even if a node's clock was wrong. A job cannot tell its own clock's error from its senders', and allows for either.
 
+A second reader accepted the last three changes.
+
 ## What it leaves out
 - A stream with late records grows only once, after a quiet second and under a leader's eyes. Otherwise [nobody can know](../../docs/guarantees.md#what-the-job-cannot-know) which records came first.
 - Compaction and retention take only what the job has read. Every restore is from a stop, so nothing may repeat.

@@ -12,6 +12,9 @@ If the two runs differ only in what we do not look at, the case is a bug or a ch
 | remainder | bug | verdict |
 | --- | --- | --- |
 | C | [TX4a](../bugs/bug-TX4a-another-writers-later-changes.md) | It stands, but the argument covered only half. |
+| D | [ER1](../bugs/bug-ER1-erasure-without-a-sound-mark.md), [LX3](../bugs/bug-LX3-keys-take-their-watermark-along.md) | It stands. Two more cases came under its name, and were fixed instead. |
+| F | [LX2](../bugs/bug-LX2-is-late-after-a-growth.md) | It stands. |
+| H | [CL13](../bugs/bug-CL13-spellings-of-a-key.md) | It stands for stages that keep the senders' bytes, and for no others. |
 | G | [KN6](../bugs/bug-KN6-senders-that-cannot-send.md) | It stands. One of its three triggers could be narrowed. |
 | E | [KN12](../bugs/bug-KN12-results-that-depend-on-timing.md) | A choice. |
 | I | [E6](../bugs/bug-E6-lost-commits-results-arrive-late.md) | A choice. |
@@ -20,6 +23,18 @@ If the two runs differ only in what we do not look at, the case is a bug or a ch
 It does not settle the bug's own test, in which the event arrives before anybody can read again. A clock that newly goes wrong in a gap is excused there, so a job might go by each change's timestamp, and pass over the first writer's.
 That half needs another pair. A writer whose clock is 25 s fast, followed by a sound one, leaves the same timestamps, and a job cannot tell an outage of Kafka from being cut off itself.
 9d552cb60 gives that run the right row, so passing over the change would trade one wrong answer for another. The test now has both halves.
+
+**D.** Kafka's controller logs a growth, but no client can read that log, and it has no offsets of the topic. So with no node running the two runs do agree.
+The first version of the fix had two more remainders. Only the leader watched, so its death just before a growth lost the cut although a standby ran. And from the second growth on a late event could count, although the log decides that.
+Both could be known, so neither was stated, and both were then fixed. `GrowthCutTest.withNoControllerAtTheGrowthTheRangesOwnWatermarkCounts` asserts the rule.
+The last 100 ms are a matter of resolution. Twins could agree even there if a job that keeps up waited for each poll, but the answer would be no truer, and every event would wait.
+
+**F.** This is less a doubt than two questions that one method answered. A job could hold the late event until the range's watermark has passed it, but a quiet partition would then stop its key.
+With `isLateEvent()` each question has an exact answer. `IsLateAfterAGrowthTest` asserts both.
+
+**H.** The two runs agree only in what one range reads. The job as a whole reads both partitions, which is why a new stage can be re-keyed. What stays is that state which lies under two spellings cannot be merged without its owner's word.
+The fix names another remainder: a join that loads a table with two spellings of a key can keep the older row. That one is not stated, since sound timestamps do order the two rows.
+`KeyLayoutsTest.aStageThatBeganWithTheSendersBytesKeepsAStateForEachSpelling` asserts the rule.
 
 **G.** A sender that is cut off leaves no trace anywhere in Kafka, and nor does one that is slow to reconnect. A coordinator whose partition is offline does leave one, and that was the trigger in the outside test.
 A job could hold every idle watermark while any partition of `__transaction_state` is offline. It would need the right to describe that topic, and would stop the windows of jobs whose senders have no transactions.

@@ -14,4 +14,4 @@ A test that is changed must stay as strict, and somebody who did not change it c
 | 39b731900 | `IsLateAfterAGrowthTest` | One case asks `isLateEvent()` and takes any order. | As strict, since the other case now asserts the exact order with and without a growth. |
 | 39b731900 | `RecoveredFallbacksTest` | The store refuses copies of the control log. | As strict. The stale copy that it needs no longer comes about by itself. |
 | 98bafe0e9 | `OperationsTest.theJobFollowsItsLoadWithinBounds` | Its rate counts events, and it expects no shrink for 15 s instead of 60. | As strict for the new policy, which shrinks after five windows of 4 s. |
-| 98bafe0e9 | `LoadPolicyTest` | It has a new model of load, and new limits on shortfalls and harmful shrinks. | Stricter there, but weaker on rescales in a day: 6 instead of 0 for `QUARTER_HOURS`, 12 instead of 5 for `HALF_HOURLY_SURGE`, and 16 instead of 4 for `BATCHES`. |
+| 98bafe0e9 | `LoadPolicyTest` | It has a new model of load, and new limits on shortfalls and harmful shrinks. | Stricter there, but weaker on rescales in a day: 6 instead of 0 for `QUARTER_HOURS`, 12 instead of 5 for `HALF_HOURLY_SURGE`, and 16 instead of 4 for `BATCHES`. That was accepted, since the policy must now follow within a minute. |

@@ -118,6 +118,18 @@ class KeyLayoutsTest extends StagedSavepoints {
         assertRight(2);
     }
 
+    @Test
+    void aStageThatBeganWithTheSendersBytesKeepsAStateForEachSpelling() {
+        startAt(2);
+
+        send("Key", "");
+        send("KEY", "");
+        pass(10);
+
+        assertThat(counts()).containsExactly(1L, 1L, 2L);
+        assertThat(problems()).isEmpty();
+    }
+
     /** The job is then at level 3 in any case, so only the record tells the two apart. */
     private void startAt(int level) {
         isRekeyed = level == 3;
