@@ -13,6 +13,6 @@ COPY --from=build /opt/tidewater /opt/tidewater
 ENV PATH=/opt/tidewater:$PATH
 USER 10001:10001
 EXPOSE 7000 8000
-# The launcher becomes the JVM, so SIGTERM reaches the worker and drains it.
+# The launcher passes SIGTERM on to the worker, which drains.
 ENTRYPOINT ["/opt/tidewater/tidewater"]
 CMD ["help"]

@@ -202,6 +202,19 @@ class S3StoreTest extends OpenStoreContract {
     }
 
     @Test
+    void withAnEndpointTheRegionIsThatOfTheAddressOrElseTheSdksSetting() {
+        URI endpoint = URI.create(server.url());
+        System.setProperty("aws.region", "eu-north-1");
+        try (S3Client unnamed = S3Clients.build(endpoint, null, () -> {});
+                S3Client named = S3Clients.build(endpoint, "eu-west-1", () -> {})) {
+            assertThat(unnamed.serviceClientConfiguration().region()).hasToString("eu-north-1");
+            assertThat(named.serviceClientConfiguration().region()).hasToString("eu-west-1");
+        } finally {
+            System.clearProperty("aws.region");
+        }
+    }
+
+    @Test
     void aStoreThatForbidsPresignedRequestsIsReadAllTheSame() throws IOException {
         AtomicInteger forbidden = new AtomicInteger();
         withStub(

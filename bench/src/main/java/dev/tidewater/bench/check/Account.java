@@ -8,6 +8,7 @@ import dev.tidewater.bench.oracle.Usage;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,17 +101,19 @@ final class Account {
 
     /** Reports what is still open, once nothing more will come. */
     void settle() {
-        if (lastCovered.next != null) {
-            wrong("no result covers event " + (oracle.events() + 1));
+        boolean isCovered = lastCovered.next == null;
+        if (!isCovered) {
+            missing("no result covers event " + (oracle.events() + 1));
         }
         if (awaitedNotices != null && !awaitedNotices.isEmpty()) {
-            wrong(awaitedNotices.getFirst().notice() + " never came");
+            missing(awaitedNotices.getFirst().notice() + " never came");
         }
         if (earlyNotices != null && !earlyNotices.isEmpty()) {
-            wrong(earlyNotices.getFirst() + " was not due, or came twice");
+            Consumer<String> report = isCovered ? this::wrong : this::missing;
+            report.accept(earlyNotices.getFirst() + " was not due, or came twice");
         }
         if (reads != null) {
-            reads.settle();
+            reads.settle(isCovered);
         }
     }
 
@@ -146,6 +149,10 @@ final class Account {
         if (awaited.lastOfEvent()) {
             timeline.noteAnswered(partition, awaited.scheduledMicros(), nowMicros);
         }
+    }
+
+    private void missing(String what) {
+        findings.addMissing("meter " + MeterKeys.text(id) + ": " + what);
     }
 
     private void wrong(String what) {

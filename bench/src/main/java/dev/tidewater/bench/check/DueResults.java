@@ -48,6 +48,6 @@ public final class DueResults {
 
     /** Counts whatever is still due as wrong. */
     public void settle() {
-        due.keySet().forEach(result -> findings.add("a result never came: " + result));
+        due.keySet().forEach(result -> findings.addMissing("a result never came: " + result));
     }
 }

@@ -49,11 +49,13 @@ public final class Reads {
         saw(events);
     }
 
-    synchronized void settle() {
+    synchronized void settle(boolean hasEveryResult) {
         long[] expected = oracleFingerprints.build().toArray();
         for (Usage answer : answers) {
             long index = answer.events() - 1;
-            if (index < 0 || index >= expected.length || expected[(int) index] != answer.fingerprint()) {
+            if (index >= expected.length && !hasEveryResult) {
+                findings.addMissing("meter " + key() + ": no result covers what an HTTP read gave, " + answer);
+            } else if (index < 0 || index >= expected.length || expected[(int) index] != answer.fingerprint()) {
                 wrong("gave " + answer + ", a state that the meter was never in");
             }
         }

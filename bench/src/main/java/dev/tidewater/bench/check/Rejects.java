@@ -49,7 +49,7 @@ public final class Rejects {
 
     /** Reports every difference, once nothing more will come. */
     public synchronized void settle() {
-        unanswered().forEach(place -> findings.add("the bad record at " + place + " never reached rejects"));
+        unanswered().forEach(place -> findings.addMissing("the bad record at " + place + " never reached rejects"));
         received.forEach((place, content) -> {
             if (!sent.containsKey(place)) {
                 findings.add("the good record at " + place + " was rejected");

@@ -18,6 +18,8 @@ public final class Processes {
     static String run(List<String> command, Map<String, String> environment) throws InterruptedException {
         try {
             ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+            // Those size this process, and would not fit a command's small heap.
+            builder.environment().remove("TIDEWATER_TOOL_OPTS");
             builder.environment().putAll(environment);
             Process process = builder.start();
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();

@@ -187,6 +187,7 @@ public final class Load implements Workload {
                 reads.map(HttpReads::answered).orElse(0L),
                 reads.map(HttpReads::failed).orElse(0L),
                 findings.count(),
+                findings.missing(),
                 findings.examples());
     }
 

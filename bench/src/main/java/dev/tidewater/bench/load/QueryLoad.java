@@ -201,7 +201,7 @@ public final class QueryLoad implements Workload {
         producer.close(Duration.ZERO);
         consumer.close();
         brokers.close();
-        return new Answers(sent(), 0, 0, 0, findings.count(), findings.examples());
+        return new Answers(sent(), 0, 0, 0, findings.count(), findings.missing(), findings.examples());
     }
 
     private void sendStep() throws InterruptedException {

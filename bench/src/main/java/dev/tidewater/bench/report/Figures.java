@@ -181,10 +181,17 @@ public final class Figures {
                     "checked too: %d rejects, %d HTTP reads (%d more got no answer)",
                     answers.badRecords(), answers.reads(), answers.failedReads()));
         }
-        lines.add(
-                answers.wrong() == 0
-                        ? format("answers: all %d right", answers.events())
-                        : format("answers: %d WRONG of %d, so no figure counts", answers.wrong(), answers.events()));
+        if (answers.unfinished() > 0) {
+            lines.add(format(
+                    "answers: %d unfinished, since the run broke off, so no figure counts", answers.unfinished()));
+        }
+        if (answers.wrong() == 0) {
+            lines.add(format("answers: all %d right", answers.events()));
+        } else if (answers.wrong() > answers.unfinished()) {
+            lines.add(format(
+                    "answers: %d WRONG of %d, so no figure counts",
+                    answers.wrong() - answers.unfinished(), answers.events()));
+        }
     }
 
     private void add(String name, double value, String unit, String remark) {

@@ -79,7 +79,9 @@ record BenchNarrator(Options options, String job) implements Narrator {
     }
 
     static void printFigures(Recording recording) {
-        recording.answers().examples().forEach(example -> System.out.println("WRONG: " + example));
+        recording.answers().examples().stream()
+                .limit(recording.answers().wrong() - recording.answers().unfinished())
+                .forEach(example -> System.out.println("WRONG: " + example));
         System.out.println();
         new Figures(recording).lines().forEach(System.out::println);
     }

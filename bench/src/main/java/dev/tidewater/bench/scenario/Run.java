@@ -333,7 +333,8 @@ final class Run {
         }
         List<Recording.Second> seconds =
                 seconds(load.firstLiveSecond(), endSecond).toList();
-        return new Recording(title, completed ? stretches : List.of(), seconds, answers, notes);
+        return new Recording(
+                title, completed ? stretches : List.of(), seconds, completed ? answers.asFinal() : answers, notes);
     }
 
     /** Gives each worker its core, if that was asked for. */

@@ -53,6 +53,17 @@ class FiguresTest {
     }
 
     @Test
+    void anAnswerThatHadNotComeIsUnfinishedIfTheRunBrokeOffAndOtherwiseWrong() {
+        Answers open = new Answers(100, 0, 0, 0, 7, 7, List.of());
+
+        assertThat(new Figures(new Recording("test", List.of(), seconds, open, List.of())).lines())
+                .anyMatch(line -> line.startsWith("answers: 7 unfinished"))
+                .noneMatch(line -> line.contains("WRONG") || line.contains("answers: all"));
+        assertThat(new Figures(new Recording("test", STRETCHES, seconds, open.asFinal(), List.of())).lines())
+                .anyMatch(line -> line.startsWith("answers: 7 WRONG"));
+    }
+
+    @Test
     void aWrongAnswerVoidsTheFigures() {
         assertThat(new Figures(recording(1)).lines())
                 .contains("promise: BROKEN; wanted every answer right")
@@ -195,7 +206,7 @@ class FiguresTest {
     }
 
     private Recording recording(long wrong) {
-        return new Recording("test", STRETCHES, seconds, new Answers(100, 0, 0, 0, wrong, List.of()), List.of());
+        return new Recording("test", STRETCHES, seconds, new Answers(100, 0, 0, 0, wrong, 0, List.of()), List.of());
     }
 
     private static List<Recording.Second> calmSeconds() {

@@ -39,6 +39,6 @@ class MachinesTest {
 
     private static Recording recording(List<Stretch> stretches) {
         Recording.Second second = new Recording.Second(1001, 0, 0, Timeline.newHistogram(), Map.of());
-        return new Recording("test", stretches, List.of(second), new Answers(0, 0, 0, 0, 0, List.of()), List.of());
+        return new Recording("test", stretches, List.of(second), new Answers(0, 0, 0, 0, 0, 0, List.of()), List.of());
     }
 }

@@ -45,9 +45,16 @@ final class ConfigFile {
         return file;
     }
 
+    /** {@code check} asks whether a controller would start, so what its own section lacks comes from that one. */
     Optional<Setting> find(CommandSpec section, String option) {
-        return Optional.ofNullable(
-                sections.getOrDefault(section.qualifiedName(), Map.of()).get(option));
+        Optional<Setting> own = find(section.qualifiedName(), option);
+        return section.name().equals("check")
+                ? own.or(() -> find(section.root().qualifiedName() + " controller", option))
+                : own;
+    }
+
+    private Optional<Setting> find(String section, String option) {
+        return Optional.ofNullable(sections.getOrDefault(section, Map.of()).get(option));
     }
 
     private Optional<Node> compose() {

@@ -55,6 +55,7 @@ final class WorkerDirectory implements Disk, AutoCloseable {
         this.directory = directory;
         this.runs = directory.resolve(RUNS);
         this.lock = takeLock();
+        noteWhereToMark();
         PrivateFiles.createOrClose(runs);
         this.disk = new LocalDisk(runs, budgetBytes);
         this.fileSystem = Files.getFileStore(runs);
@@ -127,6 +128,19 @@ final class WorkerDirectory implements Disk, AutoCloseable {
                     directory.resolve(LAST_CALL),
                     e.toString());
             return ByteBuffer.allocate(CallTrace.BYTES);
+        }
+    }
+
+    /** A JVM with a full heap runs no more Java, but only the launcher's command, which reads this. */
+    private void noteWhereToMark() {
+        String note = System.getProperty("tidewater.out-of-memory-note");
+        try {
+            if (note != null) {
+                Files.writeString(
+                        Path.of(note), directory.resolve(OUT_OF_MEMORY).toString());
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot write {}, so a full heap will look like a kill: {}", note, e.toString());
         }
     }
 

@@ -48,6 +48,19 @@ class ConfigurationTest {
     }
 
     @Test
+    void checkReadsItsOwnSectionAndThenTheControllers() throws IOException {
+        write("""
+                {job: metering, bootstrap: a:1, store: top, partitions: 1, check: {store: own},
+                 controller: {store: other, partitions: 4, replicas: 3, listen: b:2}}
+                """);
+
+        ParseResult check = parse("check");
+
+        assertThat(Stream.of("--store", "--partitions", "--replicas").map(name -> valueOf(check, name)))
+                .containsExactly("own", "4", "3");
+    }
+
+    @Test
     void pairsAreMergedByNameAndOtherListsAreReplaced() throws IOException {
         write("""
                 set: {commit-interval: 10ms, cache-bytes: 1GiB}

@@ -48,7 +48,10 @@ record Launcher(Path script, Path directory, String kafka, Optional<Sandbox> san
         List<String> line = new ArrayList<>(List.of(script.toString()));
         line.addAll(arguments);
         try {
-            Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
+            ProcessBuilder builder = new ProcessBuilder(line).redirectErrorStream(true);
+            // Those size this process, and would not fit a command's small heap.
+            builder.environment().remove("TIDEWATER_TOOL_OPTS");
+            Process process = builder.start();
             String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
             return new Cluster.Reply(process.onExit().join().exitValue(), output);
         } catch (IOException e) {
