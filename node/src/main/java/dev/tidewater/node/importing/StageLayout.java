@@ -10,6 +10,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.spi.StoredState;
@@ -105,6 +106,19 @@ public final class StageLayout {
             throw new IllegalArgumentException("stage " + stage.name() + " has no keys, so it can have no state");
         }
         return idOf(Keys.partition(stage.partitioner(), key, 0, key.length, partitions()));
+    }
+
+    /** A re-keyed stage would never find a key in another spelling than its codec's. */
+    public byte[] asStored(byte[] key) {
+        return stage.keyLayout() == KeyLayout.REKEYED ? respelt(stage.keyCodec(), key) : key;
+    }
+
+    private static <K> byte[] respelt(Codec<K> codec, byte[] key) {
+        try {
+            return codec.encode(codec.decode(key, 0, key.length));
+        } catch (RuntimeException e) {
+            throw new IllegalArgumentException("its key does not suit its codec: " + e.getMessage(), e);
+        }
     }
 
     /** What a join or a window keeps in no schema while it holds records, if this is the name of some. An export has it as bytes. */
