@@ -54,7 +54,7 @@ The commit 49b9ecd6e has this check and that engine, with some classes renamed. 
 | US1 | `LATE_USES_WITH_A_TIME_TO_LIVE` | all but 6 | 14: "results of k0: 600800#27~-1~0 (number 2 of 79) instead of 600800#27~1403~1". A late event found neither the value nor the map's entry. |
 
 The traits of KN4a, JX5, KN2a, KN1a, ER1, LX2, TW6, KN12 and RP7 fail there too. With all of these exempt, 192 ordinary seeds pass.
-The check also found [TW7](../bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md), which nobody knew of.
+The five planted bugs of the first version are still caught. The check also found [TW7](../bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md), which nobody knew of.
 
 ### Wrong guesses
 - JX5 did not show in 48 seeds. A stage with event time has every read deny a growth, so the bug needs a stream without. It also needs records in the first half second, so scripts are now dense around a growth.

@@ -66,7 +66,7 @@ class AutoscalingTest extends StagedFleet {
         eventNanos *= 3;
 
         assertThat(sizesIn(60).getLast()).isGreaterThanOrEqualTo(8);
-        assertThat(sizesIn(400).getLast()).isBetween(8, 10);
+        assertThat(sizesIn(400).getLast()).isBetween(8, 9);
     }
 
     @Test
@@ -99,7 +99,7 @@ class AutoscalingTest extends StagedFleet {
         eventNanos /= 10;
         Runnable calm = overloadOneKey();
 
-        assertThat(sizesIn(60)).allMatch(size -> size == USUAL || size == USUAL + 1);
+        assertThat(sizesIn(100)).allMatch(size -> size == USUAL || size == USUAL + 1);
         calm.run();
         eventNanos = 0;
     }
