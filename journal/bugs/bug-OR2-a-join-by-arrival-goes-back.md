@@ -8,9 +8,12 @@ It was found in an outside test of 9d552cb60. With `linger.ms=1000`, 20 of 15,78
 
 **Fix.** A key's state already says which changes all of its coming events arrived after. By arrival, each event now moves that point up to what it has seen. The point is stored, so it holds through moves and savepoints, and no format has changed.
 
+**Behind a `keyBy`** that point must not move. A key's events then come from several partitions, and one that reaches the join later may have reached Kafka much earlier. It would get a row from its future whenever its partition was behind.
+So at feature level 3 each event carries a source mark while the join goes by arrival, and `SenderFloors` keeps a floor for each key of the input. It costs 24 bytes for each record.
+A mark names its key by a hash of 31 bits. So that no collision can touch a job with sound senders, only an event that sees a change with a later stamp than its own leaves a floor. If a key's own stamps go backwards in a backlog, they still decide there.
+
 **Where it does not apply.**
 - In a join by stamps or with no answer. An event that was held up must get the row of its time there, whatever came before it.
-- Behind a `keyBy`. A key's events then come from several partitions, and one that reaches the join later may have reached Kafka much earlier. It would get a row from its future whenever its partition was behind.
 - To a backfill and to what a timer emits, whose stamps do not say when they were sent. Nor to events that a broker has stamped, whose stamps are their arrival.
 
-**Test.** `JoinOrderTest.byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow` and `byArrivalAKeyInABacklogDoesNotGoBackToAnEarlierRow` failed before.
+**Test.** `JoinOrderTest.byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow` and `byArrivalAKeyInABacklogDoesNotGoBackToAnEarlierRow` failed before. `JoinOrderBehindAStageTest` has the cases behind a `keyBy`.

@@ -34,6 +34,9 @@ public enum Feature {
      */
     LATE_TURNS(3),
 
+    /** A join by arrival behind a {@code keyBy} keeps a floor for each sender. An older build would never delete those, or import them. */
+    JOIN_FLOORS(3),
+
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.

@@ -1,6 +1,11 @@
 package dev.tidewater.verify.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.api.Codecs;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
@@ -44,6 +49,40 @@ class JoinOrderBehindAStageTest extends StagedJoin {
         pass(5);
 
         assertHealthyWith(1L);
+    }
+
+    @Test
+    void byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        for (int row = 1; row <= 40; row++) {
+            produce(INPUT, 0, 1_000);
+            produce(INPUT, 0, 20);
+            world.timeline().runFor(row * Timeline.MILLIS);
+            produce(ROWS, row, 0);
+            pass(1);
+        }
+
+        assertThat(laterResults()).hasSize(80).isSorted();
+    }
+
+    /** No node runs, and the first event is known to be stamped too early, so it sees every change that may have come before it. */
+    @Test
+    void whatOneSendersEventSeesBindsItsOwnLaterEventsAndNoOthers() {
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        produce(ROWS, 1, 0);
+        produce(INPUT, 0, 0);
+        pass(5);
+        cluster.machines().forEach(Machine::kill);
+        pass(1);
+        produce(INPUT, 0, 8_000);
+        send("another", "0");
+        produce(INPUT, 0, 0);
+        pass(2);
+        produce(ROWS, 2, 0);
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertHealthyWith(1L, 2L, 1L, 2L);
     }
 
     private static Job joining() {

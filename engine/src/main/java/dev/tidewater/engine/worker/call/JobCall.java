@@ -166,7 +166,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         this.stage = stage;
         this.lookups = new CallLookups(stage);
-        this.marker = new SourceMarker(job, stage, () -> features.has(Feature.LATE_TURNS));
+        this.marker = new SourceMarker(job, stage, () -> features.has(Feature.LATE_TURNS), joins.needOfOrigins(stage));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);

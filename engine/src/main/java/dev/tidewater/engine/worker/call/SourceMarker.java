@@ -17,19 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link SourceMark} of a stage's record. A stream has marks only if the job's operators in event time take late records, and a
- * table only if its topic has grown.
+ * table only if its topic has grown. Every event has one if a join needs its origin.
  */
 final class SourceMarker {
     private final Stage<?, ?> stage;
     private final BooleanSupplier mayMarkChanges;
+    private final BooleanSupplier needsOrigins;
 
     /** Null unless the stage marks the events of a stream. */
     private final @Nullable EventTime<?> time;
 
-    SourceMarker(Job job, Stage<?, ?> stage, BooleanSupplier mayMarkChanges) {
+    SourceMarker(Job job, Stage<?, ?> stage, BooleanSupplier mayMarkChanges, BooleanSupplier needsOrigins) {
         EventTime<?> own = stage.eventTime();
         this.stage = stage;
         this.mayMarkChanges = mayMarkChanges;
+        this.needsOrigins = needsOrigins;
         this.time = own != null && !own.allowedLateness().isZero() && SourceMark.isNeededBy(job) ? own : null;
     }
 
@@ -57,18 +59,23 @@ final class SourceMarker {
      */
     Optional<SourceMark> markOfChange(
             Records records, int index, OptionalLong lateMillis, Watermark watermark, SourcePlace.Finder places) {
-        if (!stage.readsVersions() || !mayMarkChanges.getAsBoolean()) {
+        if (!(stage.readsVersions() && mayMarkChanges.getAsBoolean()) && !needsOriginsOf(records)) {
             return Optional.empty();
         }
         SourcePlace place = places.placeOf(records, index, watermark);
-        boolean countsLater = lateMillis.isPresent() && place.watermark().hasReached(lateMillis.getAsLong());
+        boolean countsLater = stage.readsVersions() && lateMillis.isPresent() && place.watermark().hasReached(lateMillis.getAsLong());
         return markAt(place, countsLater ? place.watermark().millis() : SourceMark.ON_TIME, records, index);
+    }
+
+    /** A key has no order unless it chooses its partition, and a broker's stamps keep that order by themselves. */
+    private boolean needsOriginsOf(Records records) {
+        return stage.partitioner() != Partitioner.NONE && !records.areStampedByBroker() && needsOrigins.getAsBoolean();
     }
 
     private Optional<SourceMark> markAt(SourcePlace place, long metMillis, Records records, int index) {
         // Unless keys choose their partitions, records of two generations are in no order.
         int generation = stage.partitioner() == Partitioner.NONE ? 0 : place.generation();
-        if (metMillis == SourceMark.ON_TIME && generation == 0) {
+        if (metMillis == SourceMark.ON_TIME && generation == 0 && !needsOriginsOf(records)) {
             return Optional.empty();
         }
         int keyLength = records.keyLengths()[index];

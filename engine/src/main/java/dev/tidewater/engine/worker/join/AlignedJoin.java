@@ -106,16 +106,28 @@ public final class AlignedJoin<K, V> {
         }
     }
 
-    /** Empty for the present row. By arrival, the changes that the event sees count as passed for those behind it, so that no key goes back. */
+    /**
+     * Empty for the present row. By arrival no key goes back, so the changes that the event sees count as passed for those behind it: for
+     * all of this key's if they come in order, and otherwise for those of its {@linkplain SenderFloors own sender}.
+     */
     private Optional<byte[]> chooseRow(JoinRule rule, SourceTime event, long streamMillis, Summary summary) {
-        Optional<Map.Entry<Long, EarlierRow>> unseen = new RowChoice(
-                        rule, RowHistory.of(context), summary, event, streamMillis)
-                .choose(stage.name(), this::presentRow);
+        boolean binds = rule.bindsLaterEvents(event) && summary.passedStampMillis() < summary.newestStampMillis();
+        boolean isInOrder = Objects.requireNonNull(stage.tableLookup()).keepsArrivalOrder();
+        Optional<SourceMark> sender = SourceMark.of(context).filter(_ -> binds && !isInOrder && rule.keepsFloors());
+        long floorMillis = sender.map(mark -> SenderFloors.of(context).stampFor(mark)).orElse(-1L);
+        Summary known = floorMillis > summary.passedStampMillis() ? summary.afterPassing(floorMillis) : summary;
+        RowHistory history = RowHistory.of(context);
+        Optional<Map.Entry<Long, EarlierRow>> unseen =
+                new RowChoice(rule, history, known, event, streamMillis).choose(stage.name(), this::presentRow);
         long seenUpToMillis = unseen.map(change -> change.getKey() - 1).orElse(summary.newestStampMillis());
-        if (seenUpToMillis > summary.passedStampMillis()
-                && rule.bindsLaterEvents(event)
-                && Objects.requireNonNull(stage.tableLookup()).keepsArrivalOrder()) {
-            store(summary.afterPassing(seenUpToMillis));
+        if (binds && seenUpToMillis > known.passedStampMillis()) {
+            if (isInOrder) {
+                store(summary.afterPassing(seenUpToMillis));
+            }
+            sender.ifPresent(mark -> history.lastUpTo(seenUpToMillis)
+                    .map(Map.Entry::getKey)
+                    .filter(stampMillis -> stampMillis > Math.max(event.stampMillis(), known.passedStampMillis()))
+                    .ifPresent(stampMillis -> SenderFloors.of(context).raise(mark, stampMillis)));
         }
         return unseen.map(change -> change.getValue().value());
     }
@@ -161,6 +173,7 @@ public final class AlignedJoin<K, V> {
         if (isSeenByAll) {
             if (summary.keepsRows()) {
                 history.rows().clear();
+                SenderFloors.of(context).clear();
             }
             return;
         }
@@ -202,6 +215,7 @@ public final class AlignedJoin<K, V> {
             noteForgotten(deleted, left);
         }
         if (input == null || left.isEmpty()) {
+            SenderFloors.of(context).clear();
             store(summary.withoutRows());
         } else if (isNeeded.test(left.get())) {
             awaitStream(input, timer, sentAfterMillis, left.get());
@@ -229,6 +243,9 @@ public final class AlignedJoin<K, V> {
         Optional<EarlierRow> next = history.firstAfter(passed.passedStampMillis());
         long ageMillis = input.nowMillis()
                 - next.map(EarlierRow::replacedMillis).orElse(input.rule().keptUntilMillis(oldest));
+        if (passed.passedStampMillis() > summary.passedStampMillis()) {
+            SenderFloors.of(context).sweep(passed.passedStampMillis());
+        }
         if (next.isEmpty() && ageMillis < 0) {
             store(summary.restingFrom(oldest.replacedMillis()));
             context.timers().set(sweepAfter(oldest.replacedMillis(), REST_MILLIS));

@@ -6,6 +6,7 @@ import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -15,6 +16,7 @@ final class JoinRule {
     private final TimeOfDay timeOfDay;
     private final LongSupplier loadStartMillis;
     private final Supplier<Optional<JoinOrder>> order;
+    private final BooleanSupplier keepsFloors;
 
     /** No change that the range has applied, or has inherited, is known to have arrived after this time. */
     private long lastArrivalMillis;
@@ -23,11 +25,12 @@ final class JoinRule {
             ProgressClock clock,
             TimeOfDay timeOfDay,
             LongSupplier loadStartMillis,
-            Supplier<Optional<JoinOrder>> order) {
+            Supplier<Optional<JoinOrder>> order, BooleanSupplier keepsFloors) {
         this.clock = clock;
         this.timeOfDay = timeOfDay;
         this.loadStartMillis = loadStartMillis;
         this.order = order;
+        this.keepsFloors = keepsFloors;
         this.lastArrivalMillis = clock.nowMillis();
     }
 
@@ -53,6 +56,11 @@ final class JoinRule {
         return goesBy(JoinOrder.ARRIVAL)
                 && (event.stamper() == Stamper.SENDER || event.stamper() == Stamper.HELD_UP)
                 && !isBackfill(event);
+    }
+
+    /** Whether the job's feature level allows {@link SenderFloors}. */
+    boolean keepsFloors() {
+        return keepsFloors.getAsBoolean();
     }
 
     /** It spares most events a look at {@link JoinState#FORGOTTEN}. */

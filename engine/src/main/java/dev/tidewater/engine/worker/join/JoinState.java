@@ -35,10 +35,14 @@ public final class JoinState {
     /** The timestamp of the last change whose old row has been deleted. It goes when the row goes, so nothing stays of a deleted key. */
     static final ValueSpec<Long> FORGOTTEN = new ValueSpec<>(NAME_START + ".forgotten", Codecs.LONG);
 
+    static final MapSpec<Integer, SenderFloors.Floor> FLOORS =
+            new MapSpec<>(NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
+
     /** All of them, as exports have them. */
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
+            new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES));
 

@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,19 @@ public final class Joins {
         return topology.inputs().get(stage).state().past().joinOrder();
     }
 
+    /** Tells whether an input's events must say which key has sent them, for the {@link SenderFloors} of some join. */
+    public BooleanSupplier needOfOrigins(Stage<?, ?> input) {
+        List<Integer> merging = IntStream.range(0, job.stages().size())
+                .filter(number -> Optional.ofNullable(job.stages().get(number).tableLookup())
+                        .filter(lookup -> !lookup.keepsArrivalOrder() && leadsTo(lookup.sides().stream(), input))
+                        .isPresent())
+                .boxed()
+                .toList();
+        return () -> !merging.isEmpty()
+                && topology.has(Feature.JOIN_FLOORS)
+                && merging.stream().anyMatch(join -> orderOf(join).orElse(null) == JoinOrder.ARRIVAL);
+    }
+
     /** A time of day after which all that a range has yet to process reached Kafka. Only one that reads an input can know of one. */
     public OptionalLong unreadSinceMillis(@Nullable InputProgress range) {
         long millis = range instanceof ConfirmedEnds ends ? ends.reachedMillis() : WatermarkRule.NONE;
@@ -164,7 +178,7 @@ public final class Joins {
                 order.coverage(),
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
-                new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> orderOf(number)));
+                new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> orderOf(number), () -> topology.has(Feature.JOIN_FLOORS)));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */
