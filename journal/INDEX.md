@@ -124,6 +124,7 @@
 - [A test kit on the real engine](decisions/test-kit.md)
 - [The check of twins](decisions/the-check-of-twins.md)
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
+- [The cut of a growth](decisions/the-cut-of-a-growth.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
 - [Timers that move with their range](decisions/timers.md)
@@ -484,6 +485,11 @@
 - [LD1. Renaming a step behind inTimeOrder lost its waiting events](bugs/bug-LD1-renamed-in-order.md)
 - [LD2. A function never saw the records of a key that was deleted later](bugs/bug-LD2-records-before-a-tombstone.md)
 - [LD3. Behind `inTimeOrder()`, a service's requests went one at a time](bugs/bug-LD3-serial-requests-in-time-order.md)
+- [LE1. `--go-back` was advised, and accepted, for a worker that still ran](bugs/bug-LE1-going-back-for-a-live-worker.md)
+- [LE2. A recovered job went back to a snapshot of any age](bugs/bug-LE2-fallback-of-any-age.md)
+- [LE3. A broadcast table that loaded across an election kept a deleted row](bugs/bug-LE3-broadcast-load-across-an-election.md)
+- [LE4. A range that was blocked by a lost tail took itself for caught up](bugs/bug-LE4-caught-up-in-a-lost-tail.md)
+- [LE5. A leap could be skipped while the range that had gone by it was down](bugs/bug-LE5-leap-skipped-during-a-failover.md)
 - [LX1. Nothing was checked inside a Protobuf message that is written as a group](bugs/bug-LX1-delimited-messages.md)
 - [LX2. After a growth, `isLate` misses late events](bugs/bug-LX2-is-late-after-a-growth.md)
 - [LX3. A key that a growth moves between old partitions takes its watermark along](bugs/bug-LX3-keys-take-their-watermark-along.md)

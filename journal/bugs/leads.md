@@ -5,7 +5,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 
 **Tables and time**
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
-- The cleaners of a partition's replicas run at different times, which could defeat the test of a gap's age.
 
 **Remedies and upgrades**
 - If a journal loses its fence, the leader dies and the fenced worker commits on, an output may refuse that worker until its broker restarts.
@@ -25,9 +24,7 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - Stalls that keep coming back start the wait for senders anew, and so can keep the windows of an idle input open.
 - One of 180 seeds of `simulate --job PARTS` failed on `d85756c7`. We kept neither the seed nor the message.
 - Timers of one instant whose keys share a long prefix [may still fill the heap](../decisions/large-keys.md).
-- The leader answers a question about a leap only if it runs, and has a report from the range that has gone by it. If that worker has just died, [TV3](bug-TV3-leap-asked-after-a-growth.md) may show with no growth.
 - `savepoint copy` once ended with a `NullPointerException` on an S3 that was failing.
-- After `--recover-job`, an old fallback may need records that have been trimmed from a topic between stages.
 - A restore does not carry standing skips of timers, or of records between stages, so the job blocks there again.
 - librdkafka keeps a record for 300 s, but a job counts one as held up by an outage only within three minutes, and may ask after that.
 - Four runs with an outage of a broker had 1 to 11 events that saw a later broadcast row. The test's sender had probably been blocked after it noted the time.
@@ -36,8 +33,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A plain `join` with sound clocks and transactional senders stopped once with `join-order`, under moves and kills on an overloaded machine. The cause may be the fix of JX3, or a starved sender.
 - After the fix of TY1 its script still had 22 of 2,708 events miss a change, against 0 and 8 on 304bd8cc0. They are probably BV6a's.
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
-- A `reset-input` that rewinds over processed records leaves `sentAfterMillis` too late, which may raise a needless question or give a later row.
 - An import may connect exported stages whose watermarks differ, and is not checked for a second reader that takes over an output.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
-- `journal-lost-with-worker` once suggested `--go-back` for a worker that was still running.
 - `simulate --job GROWING_JOINS --seed 22` on 87d530e6c gave a later row by arrival. A worker's clock leapt by 83 s, all workers died, and their successors learnt the leap 3 s short. A stored `sentAfterMillis` then stood for too late a time of day, so `RowChoice.cameEarlier` took a sound stamp for an early one.

@@ -10,15 +10,18 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.verify.sim.cluster.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An erasure's inputs grow or are compacted. An event is its own time, and is a result unless it is dropped. */
 class ErasureInputsTest {
@@ -52,13 +55,22 @@ class ErasureInputsTest {
             assertThat(counts()).containsExactly(100L, 150L, 200L, 300L, 500L);
         }
 
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void withACutTheyAreLateTooAndKeepTheOrderOfSending(boolean isDown) {
+            sendALateRecordAndMoveItsKeyWithout(isDown ? cluster::workers : List::of, 200, 150, 300);
+
+            assertThat(problems()).isEmpty();
+            assertThat(counts()).containsExactly(100L, 200L, 150L, 300L, 500L);
+        }
+
         @Test
         void theFirstRecordOfANewPartitionHasTheSameFateWheneverTheGrowthIsNoticed() {
             List<Long> calm = resultsOfAnOldFirstRecord(false);
             List<Long> behind = new ByDefault().resultsOfAnOldFirstRecord(true);
 
-            KnownBug.expectFailure(
-                    "ER1", "[100L, 500L]", () -> assertThat(behind).isEqualTo(calm));
+            assertThat(calm).containsExactly(500L);
+            assertThat(behind).isEqualTo(calm);
         }
 
         private List<Long> resultsOfAnOldFirstRecord(boolean isDown) {
@@ -255,15 +267,20 @@ class ErasureInputsTest {
             return pipeline.job();
         }
 
+        /** With no controller the growth has no cut, so the new partition begins below the watermark that the late record met. */
         void sendALateRecordAndMoveItsKeyInAnOutage(long... laterTimes) {
+            sendALateRecordAndMoveItsKeyWithout(cluster::machines, laterTimes);
+        }
+
+        void sendALateRecordAndMoveItsKeyWithout(Supplier<List<Machine>> stopped, long... laterTimes) {
             startOneWorker();
             String moved = keyIn(1, 0);
-            cluster.workers().forEach(worker -> worker.kill());
+            stopped.get().forEach(Machine::kill);
             sendAll(keyIn(0, 0), 500);
             sendAll(moved, 100);
             grow();
             sendAll(moved, laterTimes);
-            cluster.workers().forEach(cluster::boot);
+            stopped.get().forEach(cluster::boot);
             closeAll();
         }
 

@@ -63,7 +63,9 @@ final class SourceMarker {
             return Optional.empty();
         }
         SourcePlace place = places.placeOf(records, index, watermark);
-        boolean countsLater = stage.readsVersions() && lateMillis.isPresent() && place.watermark().hasReached(lateMillis.getAsLong());
+        boolean countsLater = stage.readsVersions()
+                && lateMillis.isPresent()
+                && place.watermark().hasReached(lateMillis.getAsLong());
         return markAt(place, countsLater ? place.watermark().millis() : SourceMark.ON_TIME, records, index);
     }
 

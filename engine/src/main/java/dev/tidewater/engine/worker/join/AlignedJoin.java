@@ -114,7 +114,8 @@ public final class AlignedJoin<K, V> {
         boolean binds = rule.bindsLaterEvents(event) && summary.passedStampMillis() < summary.newestStampMillis();
         boolean isInOrder = Objects.requireNonNull(stage.tableLookup()).keepsArrivalOrder();
         Optional<SourceMark> sender = SourceMark.of(context).filter(_ -> binds && !isInOrder && rule.keepsFloors());
-        long floorMillis = sender.map(mark -> SenderFloors.of(context).stampFor(mark)).orElse(-1L);
+        long floorMillis =
+                sender.map(mark -> SenderFloors.of(context).stampFor(mark)).orElse(-1L);
         Summary known = floorMillis > summary.passedStampMillis() ? summary.afterPassing(floorMillis) : summary;
         RowHistory history = RowHistory.of(context);
         Optional<Map.Entry<Long, EarlierRow>> unseen =

@@ -25,7 +25,8 @@ final class JoinRule {
             ProgressClock clock,
             TimeOfDay timeOfDay,
             LongSupplier loadStartMillis,
-            Supplier<Optional<JoinOrder>> order, BooleanSupplier keepsFloors) {
+            Supplier<Optional<JoinOrder>> order,
+            BooleanSupplier keepsFloors) {
         this.clock = clock;
         this.timeOfDay = timeOfDay;
         this.loadStartMillis = loadStartMillis;

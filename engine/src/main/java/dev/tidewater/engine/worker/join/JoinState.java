@@ -35,8 +35,8 @@ public final class JoinState {
     /** The timestamp of the last change whose old row has been deleted. It goes when the row goes, so nothing stays of a deleted key. */
     static final ValueSpec<Long> FORGOTTEN = new ValueSpec<>(NAME_START + ".forgotten", Codecs.LONG);
 
-    static final MapSpec<Integer, SenderFloors.Floor> FLOORS =
-            new MapSpec<>(NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
+    static final MapSpec<Integer, SenderFloors.Floor> FLOORS = new MapSpec<>(
+            NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
 
     /** All of them, as exports have them. */
     public static final List<StateSpec> AS_BYTES = List.of(

@@ -178,7 +178,12 @@ public final class Joins {
                 order.coverage(),
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
-                new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> orderOf(number), () -> topology.has(Feature.JOIN_FLOORS)));
+                new JoinRule(
+                        clock,
+                        timeOfDay,
+                        () -> loadStartMillis[number],
+                        () -> orderOf(number),
+                        () -> topology.has(Feature.JOIN_FLOORS)));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */

@@ -21,7 +21,11 @@ record SenderFloors(MapState<Integer, Floor> floors) {
         }
 
         byte[] toBytes() {
-            return ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES).putInt(generation).putLong(offset).putLong(stampMillis).array();
+            return ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES)
+                    .putInt(generation)
+                    .putLong(offset)
+                    .putLong(stampMillis)
+                    .array();
         }
 
         static Floor read(ByteBuffer in) {

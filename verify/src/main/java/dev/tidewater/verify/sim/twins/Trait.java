@@ -47,12 +47,6 @@ public enum Trait {
                     case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
                     case JOIN_WITH_HELD_CHANGES -> "KN1a";
 
-                    case LATE_USES_IN_A_NEW_PARTITION -> "ER1";
-                    case LATE_USES_OF_MOVED_KEYS -> "LX3";
-                    case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
-
-                    case LATE_RATES_AFTER_A_GROWTH -> "ER1";
-
                     case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
 
                     case TIMERS_IN_PROCESSING_TIME -> "RP7";
