@@ -11,6 +11,7 @@ It was found in an outside test of 9d552cb60. With `linger.ms=1000`, 20 of 15,78
 **Behind a `keyBy`** that point must not move. A key's events then come from several partitions, and one that reaches the join later may have reached Kafka much earlier. It would get a row from its future whenever its partition was behind.
 So at feature level 3 each event carries a source mark while the join goes by arrival, and `SenderFloors` keeps a floor for each key of the input. It costs 24 bytes for each record.
 A mark names its key by a hash of 31 bits. So that no collision can touch a job with sound senders, only an event that sees a change with a later stamp than its own leaves a floor. If a key's own stamps go backwards in a backlog, they still decide there.
+The first version blocked an input that had grown and has no event time, since such a range could not give a record's generation. 12 of 60 seeds of `GROWING_JOINS` showed that.
 
 **Where it does not apply.**
 - In a join by stamps or with no answer. An event that was held up must get the row of its time there, whatever came before it.

@@ -228,8 +228,9 @@ public final class MergedInput implements RangeInput {
             int found = share.batch.records().equals(records)
                     ? Arrays.binarySearch(share.indices, 0, share.count, index)
                     : -1;
-            if (found >= 0 && share.before != null) {
-                return new SourcePlace(share.before[found], turn.source.source.generation());
+            if (found >= 0) {
+                Watermark before = share.before == null ? ofRange : share.before[found];
+                return new SourcePlace(before, turn.source.source.generation());
             }
         }
         throw new IllegalStateException("offset " + records.offsets()[index] + " has no turn in " + range());
