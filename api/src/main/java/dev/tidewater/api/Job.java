@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.StoredExpiry;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -76,6 +78,22 @@ public record Job(List<Stage<?, ?>> stages) {
                 last.withResources(Stream.concat(last.resources().stream(), List.of(more).stream())
                         .toList()));
         return new Job(changed);
+    }
+
+    /** Not for jobs. This is how a node gives a layout to each stage that reads a Kafka topic and admits state. */
+    public Job withKeyLayouts(Function<Stage<?, ?>, KeyLayout> layoutOf) {
+        List<Stage<?, ?>> laidOut = stages.stream()
+                .flatMap(stage -> stage.isInternal() || !stage.admitsState()
+                        ? Stream.of(stage)
+                        : stage.laidOut(layoutOf.apply(stage)).stream())
+                .toList();
+        List<String> rekeyed = laidOut.stream()
+                .filter(stage -> stage.keyLayout() == KeyLayout.REKEYED)
+                .map(Stage::name)
+                .toList();
+        return new Job(laidOut.stream()
+                .<Stage<?, ?>>map(stage -> stage.afterFrontsOf(rekeyed))
+                .toList());
     }
 
     /** Each once. */

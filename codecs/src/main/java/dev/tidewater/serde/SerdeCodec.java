@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.errors.AuthenticationException;
@@ -75,6 +77,20 @@ public final class SerdeCodec<T> implements Codec<T> {
 
     /** What the clients of Confluent's and Apicurio's registries throw for an HTTP error. */
     private static final String REGISTRY_ERROR = "RestClientException";
+
+    private static final Set<String> ONE_SPELLING = Stream.of(
+                    "Boolean",
+                    "ByteArray",
+                    "ByteBuffer",
+                    "Bytes",
+                    "Double",
+                    "Float",
+                    "Integer",
+                    "Long",
+                    "Short",
+                    "String")
+            .map("org.apache.kafka.common.serialization.%sDeserializer"::formatted)
+            .collect(Collectors.toUnmodifiableSet());
 
     private static final int MAX_CAUSES = 16;
 
@@ -147,6 +163,12 @@ public final class SerdeCodec<T> implements Codec<T> {
             throw bad("read it as null");
         }
         return value;
+    }
+
+    /** Nothing is known of other serdes, and those of a schema registry put an id into each key. */
+    @Override
+    public boolean hasSeveralSpellings() {
+        return !ONE_SPELLING.contains(deserializer.getClass().getName());
     }
 
     @Override

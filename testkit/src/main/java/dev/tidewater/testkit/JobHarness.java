@@ -18,6 +18,7 @@ import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.time.SourceTime;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -50,10 +51,11 @@ public final class JobHarness {
     private int sent;
 
     JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions, Cluster.Past past) {
-        this.job = jobs.get().requireWhole();
+        Supplier<Job> laidOut = () -> KeyLayouts.OF_NEW_JOB.applyTo(jobs.get().requireWhole(), List.of());
+        this.job = laidOut.get();
         this.disruption = disruption;
         this.partitions = partitions;
-        this.cluster = new Cluster(() -> inspection.of(jobs.get()), inspection::timerCalls, partitions, past);
+        this.cluster = new Cluster(() -> inspection.of(laidOut.get()), inspection::timerCalls, partitions, past);
     }
 
     // A disruption exposes state in fields and effects outside the context. Off by default, so that a first test

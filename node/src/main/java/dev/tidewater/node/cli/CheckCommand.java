@@ -56,6 +56,9 @@ final class CheckCommand implements Callable<Integer> {
     private @Nullable Short replicas;
 
     @Mixin
+    private KeyBytesOption keyBytes;
+
+    @Mixin
     private Output output;
 
     private final List<String> objections = new ArrayList<>();
@@ -66,7 +69,8 @@ final class CheckCommand implements Callable<Integer> {
         OptionalInt partitionCount = positive("--partitions", partitions);
         OptionalInt replicaCount = positive("--replicas", replicas);
         LoadedJob loaded = Jobs.load(
-                code.toChoice(names.name(), Inheritance.NONE).withTopicPrefix(names.topicPrefix()), Path.of(""));
+                code.toChoice(names.name(), keyBytes.addTo(Inheritance.NONE)).withTopicPrefix(names.topicPrefix()),
+                Path.of(""));
         try {
             KafkaCheck.Findings found = Services.checkKafka(
                     new KafkaAccess(bootstrap, Optional.ofNullable(kafkaConfig)), loaded, partitionCount, replicaCount);
