@@ -18,6 +18,7 @@ import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.check.Patience;
+import dev.tidewater.verify.sim.check.TickChecker;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -78,6 +79,9 @@ public final class Twin {
         this.patience = Patience.forSavepoints(world, cluster);
         cluster.deployEach(machine -> installed.computeIfAbsent(machine, _ -> build), this::onRefusal);
         cluster.kafka().observe((partition, _, entry) -> collect(partition, entry));
+        if (recipe.goesByArrival()) {
+            cluster.kafka().observe(new TickChecker(cluster));
+        }
         Script.TOPICS.forEach(topic -> cluster.kafka().grow(topic, scenario.partitions()));
         cluster.kafka().grow(Script.TARIFFS, 1);
         script.records().forEach(sent -> at(sent.arrivalMillis(), () -> send(sent)));
@@ -102,12 +106,21 @@ public final class Twin {
             String name = history.disturbances().isEmpty()
                     ? "the undisturbed twin"
                     : "the twin that had " + history.disturbances();
-            throw new Violation("P9", fault + "; in " + name + ", of " + recipe() + "; " + report());
+            throw new Violation(
+                    "P9",
+                    fault + "; with " + recipe() + ", in " + name + ", whose gaps were " + history.gaps() + "; "
+                            + report());
         });
     }
 
     private Optional<String> judge(Coverage coverage) {
         return new Batch(recipe(), script, scenario, history, observed, coverage).judge();
+    }
+
+    void note(Disturbance disturbance) {
+        LOG.info("disturbance: {}", disturbance);
+        history.disturbances().add(disturbance);
+        world.coverage().reached(disturbance);
     }
 
     long nowMillis() {
