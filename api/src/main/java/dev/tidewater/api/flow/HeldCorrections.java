@@ -26,7 +26,8 @@ import java.util.function.Consumer;
  *   <li>Its aggregate is merged.
  *   <li>The record itself is added, which the {@link HeldIndex} has kept.
  *   <li>The window takes the total as it was just after the record, which the cell has in place of a reported value. That serves a key
- *       with one sender, whose records need have no codec.
+ *       with one sender, whose records need have no codec. The last record takes the whole total, which is the same unless the key's
+ *       spellings have come from several partitions.
  *   <li>The window takes the whole total, which loses nothing but shows later corrections early.
  * </ol>
  */
@@ -190,7 +191,7 @@ final class HeldCorrections<V, A> {
             return addition;
         }
         Optional<Addition<A>> exact = own.or(() -> Optional.ofNullable(cell.reported())
-                        .filter(snapshot -> !total.wasOvertaken())
+                        .filter(snapshot -> !total.wasOvertaken() && !total.awaitsOnlyOne())
                         .map(snapshot -> soFar -> snapshot))
                 .filter(addition -> !total.isTaken() && !(rule.keepsSequence() && total.awaitsOnlyOne()));
         totals.onReleased(window, exact.isEmpty(), context);
