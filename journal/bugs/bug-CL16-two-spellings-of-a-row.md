@@ -1,12 +1,15 @@
-# CL16. A join can keep the older row of two spellings
+# CL16. A join could keep the older row of two spellings
 
-**Open.** If a table's sender has written a row under two spellings of its key, such as JSON fields in another order, a `join` that loads the table or is behind can keep the older row, or one that was deleted. When a table's sender changes its spelling, fill a new topic.
+**Fixed** at feature level 3. A plain `join` orders a row's changes across the spellings of its key, and across its schema ids.
 
 Found in the test kit with the fix of [CL13](bug-CL13-spellings-of-a-key.md). It was first written down as a limit. [The check of such limits](../decisions/what-the-job-cannot-know.md) found that the answer can be known.
 
-**Cause.** Kafka puts the two spellings in different partitions, and the join takes a row's changes in the order in which they reach its internal topic.
+**How it showed.** If a table's sender had written a row under two spellings, such as JSON fields in another order, a join that loaded the table or was behind could keep the older row, or one that was deleted.
 
-**What a fix needs.** With sound clocks, the timestamps order the two changes. The load of [a table whose topic has grown](../../docs/changing-inputs.md#a-table-whose-topic-has-gained-partitions) already sorts one key's rows from several partitions.
-A row would have to keep its timestamp and its partition, and so would a deletion until the other partitions have passed it. No fix has been attempted.
+**Cause.** Kafka puts the two spellings in different partitions, and the join took a row's changes in the order in which they reached its internal topic.
 
-**Test.** `SpellingsOfARowTest.itAlsoDoesIfTheSenderHasChangedItsSpelling` is expected to fail.
+**Fix.** The join notes the spelling and the times of each row's latest change ([the decision](../decisions/spellings-of-a-key.md#the-order-of-a-rows-spellings)).
+
+**Tests.** `SpellingsOfARowTest` and `JoinSpellingsTest`.
+
+**What stays.** A row that was loaded below level 3 keeps its value until its next change. Compaction removes a tombstone in the end, and not the row under the other spelling, which a new job then loads.

@@ -32,4 +32,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - `simulate --job GROWING_JOINS --seed 22` on 87d530e6c gave a later row by arrival. A worker's clock leapt by 83 s, all workers died, and their successors learnt the leap 3 s short. A stored `sentAfterMillis` then stood for too late a time of day, so `RowChoice.cameEarlier` took a sound stamp for an early one.
-- If a first stage is re-keyed for its key's spellings, a key can come from several partitions, but operators take it for one sender. A join by arrival may then give it a later row in a backlog, and a window that cannot merge may give its corrections out of order.
+- If a first stage is re-keyed for its key's spellings, a key can come from several partitions, but a window takes it for one sender. One that cannot merge may then give its corrections out of order.

@@ -38,3 +38,18 @@ with the standby's rules (`RecordOrder`), and only if its job has such a codec. 
 different options, since only the one that claims the log creates the job.
 
 A wrong guess was that the control log's writers would always do. They are empty until the first worker has run, so until then the topology's stages stand in.
+
+## The order of a row's spellings
+Two spellings of a table's key lie in two partitions, so a plain join could end on the older row ([CL16](../bugs/bug-CL16-two-spellings-of-a-row.md)). Only the last option was built, and nothing was timed.
+
+| option | verdict |
+| --- | --- |
+| Sort the load in the controller, as for a grown table | It serves the load, and not a running job's backlog. Every such table would also be read twice. |
+| Let the highest timestamp win | A sender whose clock steps back would lose changes under one spelling, which the log orders today. |
+| Hold each change until the table's progress has passed it | Each row would be stored twice in a load, and have a timer. |
+| Note each row's latest change, and drop one that it has overtaken | The row ends right, but the events of a backlog between the two miss the dropped one. |
+| The same, and put that change into the row's history | Chosen. |
+
+A change already could carry a `SourceMark`, whose origin is a hash of the sender's bytes. Changes of one origin keep the log's order. Those of two go by their windows where these do not overlap, and by their timestamps otherwise.
+The note is a cell of 36 bytes for each row. A deleted row's goes when the table's progress has passed the deletion, since no earlier change can come after that.
+A table behind a `reduce` or any other state is left alone: its changes build on each other, so the last to arrive is the row.

@@ -33,7 +33,7 @@ The last 100 ms are a matter of resolution. Twins could agree even there if a jo
 With `isLateEvent()` each question has an exact answer. `IsLateAfterAGrowthTest` asserts both.
 
 **H.** The two runs agree only in what one range reads. The job as a whole reads both partitions, which is why a new stage can be re-keyed. What stays is that state which lies under two spellings cannot be merged without its owner's word.
-The fix names another remainder: a join that loads a table with two spellings of a key can keep the older row. That one is not stated, since sound timestamps do order the two rows. It is the open bug [CL16](../bugs/bug-CL16-two-spellings-of-a-row.md).
+The fix names another remainder: a join that loads a table with two spellings of a key can keep the older row. That one is not stated, since sound timestamps do order the two rows. It was the bug [CL16](../bugs/bug-CL16-two-spellings-of-a-row.md), which is fixed.
 `KeyLayoutsTest.aStageThatBeganWithTheSendersBytesKeepsAStateForEachSpelling` asserts the rule.
 
 **G.** A sender that is cut off leaves no trace anywhere in Kafka, and nor does one that is slow to reconnect. A coordinator whose partition is offline does leave one, and that was the trigger in the outside test.

@@ -155,7 +155,10 @@ public final class KeyedFlow<K, V> {
         Arrival emitted = both.inTimeOrder && arrival() == Arrival.MERGED ? Arrival.IN_TURN : arrival();
         Flow<K, R> joined = both.attach(claimed, operator, results, null, emitted);
         if (!both.inTimeOrder) {
-            joined.stage().lookUp(operator.asLookup(startAfter(changes.route), route.keepsSourceKey()));
+            boolean keepsArrivalOrder = route.keepsSourceKey() && !route.mergesSpellings();
+            // Behind state the changes build on each other, so the last to arrive is the row.
+            boolean hasSpellings = changes.route.mergesSpellings() && changes.route.feeds().stream().allMatch(feed -> feed.late().getHere());
+            joined.stage().lookUp(operator.asLookup(startAfter(changes.route), keepsArrivalOrder, hasSpellings));
         }
         joined.stage().joinsStreamFrom(route);
         return joined;

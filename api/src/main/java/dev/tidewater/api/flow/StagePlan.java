@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
@@ -56,6 +57,7 @@ final class StagePlan<K, V> {
     private boolean hasChain;
     private boolean needsEveryRecord;
     private boolean keepsSourceKey;
+    private boolean mergesSpellings;
 
     StagePlan(Stage.Builder<K, V> builder, List<StagePlan<?, ?>> senders) {
         this.builder = builder;
@@ -153,6 +155,13 @@ final class StagePlan<K, V> {
     /** Says how the records that cause this stage's results reach it. */
     void takeRecordsFrom(Route<?, ?> route) {
         keepsSourceKey = route.keepsSourceKey();
+        mergesSpellings = route.mergesSpellings();
+    }
+
+    /** See {@link Route#mergesSpellings}. */
+    boolean mergesSpellings() {
+        Codec<?> keys = settings().keyCodec();
+        return senders.isEmpty() ? keys.hasSeveralSpellings() || keys.readsSeveralSchemas() : mergesSpellings;
     }
 
     /** See {@link Route#keepsSourceKey}. */

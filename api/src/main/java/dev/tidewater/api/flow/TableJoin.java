@@ -74,7 +74,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     }
 
     /** Lets the engine choose the version of the row that a record sees. */
-    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides, boolean keepsArrivalOrder) {
+    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides, boolean keepsArrivalOrder, boolean hasSpellings) {
         return new TableLookup<>() {
             @Override
             public TableLookup.Sides sides() {
@@ -83,12 +83,17 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
             @Override
             public TableLookup<K, Either<V, Optional<T>>> withSides(TableLookup.Sides others) {
-                return asLookup(others, keepsArrivalOrder);
+                return asLookup(others, keepsArrivalOrder, hasSpellings);
             }
 
             @Override
             public boolean keepsArrivalOrder() {
                 return keepsArrivalOrder;
+            }
+
+            @Override
+            public boolean hasRowsWithSeveralSpellings() {
+                return hasSpellings;
             }
 
             @Override

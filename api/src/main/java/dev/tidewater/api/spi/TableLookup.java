@@ -28,6 +28,11 @@ public interface TableLookup<K, V> {
         return false;
     }
 
+    /** Whether a row's changes come straight from an input that can have its key in different bytes, and so in several partitions. */
+    default boolean hasRowsWithSeveralSpellings() {
+        return false;
+    }
+
     /** Whether an encoded value of the stage's input is a change of the table. */
     boolean isChange(byte[] bytes, int offset, int length);
 

@@ -37,6 +37,9 @@ public enum Feature {
     /** A join by arrival behind a {@code keyBy} keeps a floor for each sender. An older build would never delete those, or import them. */
     JOIN_FLOORS(3),
 
+    /** A join orders the changes of a row whose key has several spellings. An older build would take their marks for bad, or keep their notes. */
+    SPELLED_ROWS(3),
+
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.

@@ -5,58 +5,141 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A new job loads a table whose sender has changed each row from 1 to 2. A result is the row that its event saw. */
+/** A join whose senders write keys in upper or lower case. A row is a digit, and a result is its event's number followed by the row that it saw, or 0. */
 class SpellingsOfARowTest extends StagedCounts {
     private static final String ROWS = "rows";
     private static final int PARTITIONS = 2;
-    private static final List<String> KEYS =
+    private static final List<String> LOWER =
             IntStream.range(0, 20).mapToObj(number -> "key" + number).toList();
+    private static final List<String> UPPER =
+            LOWER.stream().map(key -> key.toUpperCase(Locale.ROOT)).toList();
 
     SpellingsOfARowTest() {
         super(joining());
         cluster.kafka().grow(ROWS, PARTITIONS);
+        cluster.kafka().grow(INPUT, PARTITIONS);
     }
 
     @Test
     void aJoinLoadsTheNewerRowOfOneSpelling() {
-        assertThat(rowsAfterChangesOf(KEYS)).hasSameSizeAs(KEYS).containsOnly(2L);
+        write(ROWS, LOWER, "1");
+        write(ROWS, LOWER, "2");
+        startOneWorker();
+        write(INPUT, LOWER, "1");
+
+        assertEachKeyGives(12L);
     }
 
     @Test
     void itAlsoDoesIfTheSenderHasChangedItsSpelling() {
-        List<Long> rows = rowsAfterChangesOf(
-                KEYS.stream().map(key -> key.toUpperCase(Locale.ROOT)).toList());
+        write(ROWS, LOWER, "1");
+        write(ROWS, UPPER, "2");
+        startOneWorker();
+        write(INPUT, LOWER, "1");
 
-        assertThat(rows).hasSameSizeAs(KEYS);
-        KnownBug.expectFailure("CL16", "1L", () -> assertThat(rows).containsOnly(2L));
+        assertEachKeyGives(12L);
     }
 
-    private List<Long> rowsAfterChangesOf(List<String> laterSpellings) {
-        KEYS.forEach(key -> write(key, "1"));
-        pass(60);
-        laterSpellings.forEach(key -> write(key, "2"));
-        pass(60);
+    @Test
+    void aRowThatWasDeletedUnderAnotherSpellingStaysDeleted() {
+        write(ROWS, LOWER, "1");
+        write(ROWS, UPPER, null);
         startOneWorker();
-        KEYS.forEach(key -> send(key, "use"));
+        write(INPUT, LOWER, "1");
+        write(ROWS, LOWER, "3");
+        write(INPUT, LOWER, "2");
+
+        assertEachKeyGives(10L, 23L);
+    }
+
+    @Test
+    void oneSpellingKeepsItsOrderWhateverItsTimestamps() {
+        write(ROWS, LOWER, "1");
+        writeStampedEarly(ROWS, LOWER, "2", 30_000);
+        startOneWorker();
+        write(INPUT, LOWER, "1");
+
+        assertEachKeyGives(12L);
+    }
+
+    @Test
+    void aChangeThatWasSeenToArriveLaterWinsWhateverItsTimestamp() {
+        startOneWorker();
+        write(INPUT, LOWER, "1");
+        write(ROWS, LOWER, "1");
+        writeStampedEarly(ROWS, UPPER, "2", 30_000);
+        write(INPUT, LOWER, "2");
+
+        assertEachKeyGives(10L, 22L);
+    }
+
+    @Test
+    void eachEventOfABacklogSeesTheRowOfItsTime() {
+        startOneWorker();
+        write(INPUT, LOWER, "1");
+        cluster.machines().forEach(Machine::kill);
+        write(ROWS, LOWER, "2");
+        write(INPUT, LOWER, "2");
+        write(ROWS, UPPER, "3");
+        write(INPUT, LOWER, "3");
+        write(ROWS, LOWER, null);
+        write(INPUT, LOWER, "4");
+        write(ROWS, UPPER, "5");
+        write(INPUT, LOWER, "5");
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertEachKeyGives(10L, 22L, 33L, 40L, 55L);
+    }
+
+    @Test
+    void byArrivalWhatAnEventSeesDoesNotBindTheEarlierEventsOfAnotherSpelling() {
+        startOneWorker();
+        write(INPUT, LOWER, "1");
+        order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
+        cluster.machines().forEach(Machine::kill);
+        write(INPUT, UPPER, "2");
+        write(ROWS, LOWER, "3");
+        write(INPUT, LOWER, "3");
+        cluster.machines().forEach(cluster::boot);
+        pass(60);
+
+        assertEachKeyGives(10L, 20L, 33L);
+    }
+
+    private void assertEachKeyGives(Long... results) {
         pass(20);
         assertThat(problems()).isEmpty();
-        return counts();
+        assertThat(counts())
+                .containsExactlyInAnyOrderElementsOf(
+                        LOWER.stream().flatMap(_ -> List.of(results).stream()).toList());
     }
 
-    private void write(String key, String row) {
-        Entry record = new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(row), List.of());
-        cluster.kafka()
-                .partitions(ROWS)
-                .get(scenario.partitionOf(key, PARTITIONS))
-                .produce(List.of(record), world.timeline().wallMillis(), 0);
+    private void write(String topic, List<String> keys, @Nullable String value) {
+        writeStampedEarly(topic, keys, value, 0);
+    }
+
+    private void writeStampedEarly(String topic, List<String> keys, @Nullable String value, long ageMillis) {
+        for (String key : keys) {
+            Entry record = new Entry(
+                    Codecs.STRING.encode(key), value == null ? null : Codecs.STRING.encode(value), List.of());
+            cluster.kafka()
+                    .partitions(topic)
+                    .get(scenario.partitionOf(key, PARTITIONS))
+                    .produce(List.of(record), world.timeline().wallMillis() - ageMillis, 0);
+        }
+        pass(5);
     }
 
     private static Job joining() {
@@ -66,7 +149,7 @@ class SpellingsOfARowTest extends StagedCounts {
                 .join(
                         "joined",
                         pipeline.table(Job.reading(ROWS, Spellings.ANY_CASE, Codecs.STRING)),
-                        (_, row) -> row.map(Long::parseLong).orElse(0L))
+                        (event, row) -> Long.parseLong(event + row.orElse("0")))
                 .to(COUNTS, _ -> "key");
         return pipeline.job();
     }

@@ -17,17 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the {@link SourceMark} of a stage's record. A stream has marks only if the job's operators in event time take late records, and a
- * table only if its topic has grown. Every event has one if a join needs its origin.
+ * table only if its topic has grown. Every record has one if a join needs its origin.
  */
 final class SourceMarker {
     private final Stage<?, ?> stage;
     private final BooleanSupplier mayMarkChanges;
     private final BooleanSupplier needsOrigins;
+    private final BooleanSupplier needsSpellings;
 
     /** Null unless the stage marks the events of a stream. */
     private final @Nullable EventTime<?> time;
 
-    SourceMarker(Job job, Stage<?, ?> stage, BooleanSupplier mayMarkChanges, BooleanSupplier needsOrigins) {
+    SourceMarker(Job job, Stage<?, ?> stage, BooleanSupplier mayMarkChanges, BooleanSupplier needsOrigins, BooleanSupplier needsSpellings) {
+        this.needsSpellings = needsSpellings;
         EventTime<?> own = stage.eventTime();
         this.stage = stage;
         this.mayMarkChanges = mayMarkChanges;
@@ -69,9 +71,9 @@ final class SourceMarker {
         return markAt(place, countsLater ? place.watermark().millis() : SourceMark.ON_TIME, records, index);
     }
 
-    /** A key has no order unless it chooses its partition, and a broker's stamps keep that order by themselves. */
+    /** An event's key has no order unless it chooses its partition, and a broker's stamps keep that order by themselves. */
     private boolean needsOriginsOf(Records records) {
-        return stage.partitioner() != Partitioner.NONE && !records.areStampedByBroker() && needsOrigins.getAsBoolean();
+        return needsSpellings.getAsBoolean() || (stage.partitioner() != Partitioner.NONE && !records.areStampedByBroker() && needsOrigins.getAsBoolean());
     }
 
     private Optional<SourceMark> markAt(SourcePlace place, long metMillis, Records records, int index) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.function.BooleanSupplier;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -36,9 +37,12 @@ public final class AlignedJoin<K, V> {
 
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
+    private final BooleanSupplier notesSpellings;
     private final Context context;
 
-    public AlignedJoin(Stage<K, V> stage, boolean hasEventTime, Context context) {
+    /** @param notesSpellings whether the job's feature level allows {@link RowSpellings} */
+    public AlignedJoin(Stage<K, V> stage, boolean hasEventTime, BooleanSupplier notesSpellings, Context context) {
+        this.notesSpellings = notesSpellings;
         this.stage = stage;
         this.hasEventTime = hasEventTime;
         this.context = context;
@@ -56,8 +60,16 @@ public final class AlignedJoin<K, V> {
                 ? SourceTime.UNKNOWN
                 : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
         if (isChange) {
-            keepReplacedRow(input, source, summary);
+            Optional<RowSpellings> spellings = lookup.hasRowsWithSeveralSpellings() && notesSpellings.getAsBoolean()
+                    ? RowSpellings.of(context, input.onThisClock(Envelope.sourceOf(records, index), true, summary.lastDueMillis()))
+                    : Optional.empty();
+            if (spellings.isPresent() && spellings.get().isOvertaken(input.rule())) {
+                spellings.get().placeInHistory(Arrays.copyOfRange(records.data(), start, end));
+                return;
+            }
+            boolean isKept = keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
+            spellings.ifPresent(present -> present.onApplied(isKept, lookup.hasRow(context)));
             if (!lookup.hasRow(context) && context.state(JoinState.FORGOTTEN).get() != null) {
                 context.state(JoinState.FORGOTTEN).clear();
             }
@@ -77,6 +89,12 @@ public final class AlignedJoin<K, V> {
         return switch (timer.kind()) {
             case JOIN, DROP, DEAD_LETTER -> release(timer.number());
             case WATERMARK -> Optional.empty();
+            case SETTLE -> {
+                if (input == null || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
+                    RowSpellings.onSettled(context, timer.atMillis());
+                }
+                yield Optional.empty();
+            }
             case SWEEP -> {
                 sweep(input, timer);
                 yield Optional.empty();
@@ -167,7 +185,8 @@ public final class AlignedJoin<K, V> {
         return Optional.ofNullable(event);
     }
 
-    private void keepReplacedRow(JoinInput input, SourceTime change, Summary summary) {
+    /** Returns false if no event can need it. */
+    private boolean keepReplacedRow(JoinInput input, SourceTime change, Summary summary) {
         RowHistory history = RowHistory.of(context);
         long keptUntilMillis = input.rule().keptUntilMillis(change.readMillis(), change.stamper());
         boolean isSeenByAll = !change.hasStamp() || (!summary.holdsEvents() && keptUntilMillis < input.streamMillis());
@@ -176,7 +195,7 @@ public final class AlignedJoin<K, V> {
                 history.rows().clear();
                 SenderFloors.of(context).clear();
             }
-            return;
+            return false;
         }
         input.rule().onChange(change);
         if (change.stampMillis() > summary.newestStampMillis()
@@ -190,6 +209,7 @@ public final class AlignedJoin<K, V> {
             context.timers().set(sweepAfter(change.readMillis(), FIRST_SWEEP_MILLIS));
         }
         store(summary.afterChange(change.stampMillis()));
+        return true;
     }
 
     /** Tells the changes that all of the key's events to come will see, unless the join asks about them. */

@@ -38,10 +38,14 @@ public final class JoinState {
     static final MapSpec<Integer, SenderFloors.Floor> FLOORS = new MapSpec<>(
             NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
 
+    static final ValueSpec<RowSpellings.Latest> SPELLING =
+            new ValueSpec<>(NAME_START + ".spelling", codec(RowSpellings.Latest::toBytes, RowSpellings.Latest::read));
+
     /** All of them, as exports have them. */
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
+            new ValueSpec<>(SPELLING.name(), Codecs.BYTES),
             new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES));
@@ -212,6 +216,10 @@ public final class JoinState {
                     change.stamper(),
                     change.sentAfterMillis(),
                     value);
+        }
+
+        EarlierRow withValue(byte[] other) {
+            return new EarlierRow(replacedMillis, wasPrompt, wasLoaded, stamper, sentAfterMillis, other);
         }
 
         /** Whether an event that was sent after a time may have been sent while this was the row. */

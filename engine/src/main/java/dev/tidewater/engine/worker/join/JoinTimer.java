@@ -22,7 +22,9 @@ public record JoinTimer(Kind kind, long atMillis, long number) {
         /** Never fires. It lies in event time, where it keeps the watermark that is passed on behind a held event. */
         WATERMARK('w'),
         /** Deletes the earlier versions of a row that no event can need any more. */
-        SWEEP('s');
+        SWEEP('s'),
+        /** Deletes what {@link RowSpellings} has noted of a deleted row, once no older change can come. */
+        SETTLE('t');
 
         private final char letter;
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.Objects;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
@@ -118,6 +119,14 @@ public final class Joins {
                 && merging.stream().anyMatch(join -> orderOf(join).orElse(null) == JoinOrder.ARRIVAL);
     }
 
+    /** The same for a table's changes, and the {@link RowSpellings} of some join. */
+    public BooleanSupplier needOfSpellings(Stage<?, ?> input) {
+        boolean isNeeded = job.stages().stream()
+                .flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
+                .anyMatch(lookup -> lookup.hasRowsWithSeveralSpellings() && leadsTo(lookup.sides().table(), input));
+        return () -> isNeeded && topology.has(Feature.SPELLED_ROWS);
+    }
+
     /** A time of day after which all that a range has yet to process reached Kafka. Only one that reads an input can know of one. */
     public OptionalLong unreadSinceMillis(@Nullable InputProgress range) {
         long millis = range instanceof ConfirmedEnds ends ? ends.reachedMillis() : WatermarkRule.NONE;
@@ -223,7 +232,9 @@ public final class Joins {
                 && source.readMillis() <= loadMillis[involved.readerOf(output)]
                 && lookup.isChange(value, 0, value.length);
         long startMillis = loadStartMillis[involved.readerOf(output)];
-        return Envelope.ofEvent(timestampMillis, isLoaded ? source.inLoadSince(startMillis) : source, value);
+        // RowSpellings needs the stamp that the change may lose here. Nothing else in a join reads a change's time.
+        long millis = isLoaded && Objects.requireNonNull(lookup).hasRowsWithSeveralSpellings() ? source.stampMillis() : timestampMillis;
+        return Envelope.ofEvent(millis, isLoaded ? source.inLoadSince(startMillis) : source, value);
     }
 
     /** Says that some join waits, or soon will, to hear that its sides have come past the present. */

@@ -73,6 +73,16 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
         return unseen;
     }
 
+    /** Puts a change before those with later stamps, which have reached the join first. One that has no stamp of its own is seen by all. */
+    void insert(SourceTime change, long stampMillis, byte[] value) {
+        changesAfter(stampMillis).first().ifPresent(next -> {
+            if (change.hasStamp() && rows.get(stampMillis) == null) {
+                append(change, next.getValue().value());
+            }
+            rows.put(next.getKey(), next.getValue().withValue(value));
+        });
+    }
+
     Optional<EarlierRow> firstAfter(long stampMillis) {
         return changesAfter(stampMillis).first().map(Map.Entry::getValue);
     }

@@ -1,0 +1,162 @@
+package dev.tidewater.testkit.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
+import dev.tidewater.codecs.JsonCodec;
+import dev.tidewater.codecs.RegistryCodec;
+import dev.tidewater.testkit.Disruption;
+import dev.tidewater.testkit.JobHarness;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A plain join whose table has each row's changes in different bytes, and so in different partitions. */
+class JoinSpellingsTest {
+    record Meter(int site, int unit) {}
+
+    private static final int METERS = 12;
+    private static final long NOW = 1_800_000_000_000L;
+    private static final Codec<Meter> JSON = JsonCodec.of(Meter.class);
+    private static final IntFunction<byte[]> OWN = site -> JSON.encode(new Meter(site, 0));
+    private static final IntFunction<byte[]> OTHER = site -> Codecs.STRING.encode("{\"unit\":0,\"site\":" + site + "}");
+
+    private JobHarness harness;
+
+    @ParameterizedTest
+    @EnumSource
+    void aLoadKeepsTheRowThatWasWrittenUnderTheNewerSchemaId(Disruption disruption) {
+        Codec<Meter> both = RegistryCodec.json(JSON, 4, 7);
+        IntFunction<byte[]> old = site -> RegistryCodec.json(JSON, 4).encode(new Meter(site, 0));
+        IntFunction<byte[]> later = site -> RegistryCodec.json(JSON, 7).encode(new Meter(site, 0));
+        start(disruption, pipeline -> join(events(pipeline, both), tableOf(pipeline, both)));
+
+        harness.atOnce(() -> {
+            send("rows", old, "basic", -60_000);
+            send("rows", later, "gold", -30_000);
+            send("events", old, "use", 0);
+        });
+
+        assertEachMeterGives("use gold");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void nothingStaysOfARowThatWasDeletedUnderAnotherSpelling(Disruption disruption) {
+        start(disruption, pipeline -> join(events(pipeline, JSON), tableOf(pipeline, JSON)));
+
+        harness.atOnce(() -> {
+            send("rows", OWN, "basic", -60_000);
+            send("rows", OTHER, null, -30_000);
+            send("events", OWN, "use", 0);
+        });
+        harness.advance(Duration.ofMinutes(4));
+
+        assertEachMeterGives("use none");
+        assertThat(IntStream.range(0, METERS)).noneMatch(this::hasNote);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theChangesOfARekeyedSourceAreOrderedToo(Disruption disruption) {
+        start(disruption, pipeline -> {
+            Flow<Meter, String> rows = pipeline.from(Job.reading("rows", JSON, Codecs.STRING));
+            rows.byKey().reduce("all", String::concat);
+            join(events(pipeline, JSON), rows.byKey().asTable());
+        });
+
+        harness.atOnce(() -> {
+            send("rows", OWN, "basic", -60_000);
+            send("rows", OTHER, "gold", -30_000);
+            send("events", OWN, "use", 0);
+        });
+
+        assertEachMeterGives("use gold");
+        assertThat(IntStream.range(0, METERS)).allMatch(this::hasNote);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void rowsThatBuildOnEachOtherEndOnTheLastToArrive(Disruption disruption) {
+        start(disruption, pipeline -> join(
+                events(pipeline, JSON),
+                pipeline.from(Job.reading("rows", JSON, Codecs.STRING))
+                        .byKey()
+                        .reduce("all", String::concat)
+                        .byKey()
+                        .asTable()));
+
+        harness.atOnce(() -> {
+            send("rows", OWN, "x", -60_000);
+            send("rows", OTHER, "x", -30_000);
+            send("events", OWN, "use", 0);
+        });
+
+        assertEachMeterGives("use xx");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aTopicThatHoldsBothSidesEndsOnTheNewerRow(Disruption disruption) {
+        start(disruption, pipeline -> {
+            Flow<Meter, String> both = pipeline.from(Job.reading("events", JSON, Codecs.STRING));
+            join(both.filter("use"::equals).byKey(), both.filter(value -> !value.equals("use")).byKey().asTable());
+        });
+
+        harness.atOnce(() -> {
+            send("events", OWN, "basic", -60_000);
+            send("events", OTHER, "gold", -30_000);
+        });
+        send("events", OWN, "use", 0);
+
+        assertEachMeterGives("use gold");
+    }
+
+    private void start(Disruption disruption, Consumer<Pipeline> describe) {
+        harness = JobHarness.start(() -> Rig.job(describe), disruption, 3);
+    }
+
+    private void send(String topic, IntFunction<byte[]> spelling, @Nullable String value, long afterMillis) {
+        IntStream.range(0, METERS)
+                .forEach(site -> harness.input(topic, Codecs.BYTES, Codecs.STRING)
+                        .send(spelling.apply(site), value, NOW + afterMillis));
+    }
+
+    private boolean hasNote(int site) {
+        ValueSpec<byte[]> note = new ValueSpec<>("\1join.spelling", Codecs.BYTES);
+        return harness.state("joined", new Meter(site, 0), states -> states.state(note).get()) != null;
+    }
+
+    private void assertEachMeterGives(String result) {
+        List<String> results =
+                harness.take(Rig.OUT).stream().map(Map.Entry::getValue).toList();
+        assertThat(results).hasSize(METERS).containsOnly(result);
+    }
+
+    private static KeyedFlow<Meter, String> events(Pipeline pipeline, Codec<Meter> keys) {
+        return pipeline.from(Job.reading("events", keys, Codecs.STRING)).byKey();
+    }
+
+    private static Table<Meter, String> tableOf(Pipeline pipeline, Codec<Meter> keys) {
+        return pipeline.table(Job.reading("rows", keys, Codecs.STRING));
+    }
+
+    private static void join(KeyedFlow<Meter, String> events, Table<Meter, String> table) {
+        events.join("joined", table, (event, row) -> event + " " + row.orElse("none"))
+                .toRecords(Rig.OUT, (key, result) -> OutputRecord.of(key.toString(), result));
+    }
+}
