@@ -178,6 +178,11 @@ public final class Stage<K, V> {
         return parts.needsWholeBacklog;
     }
 
+    /** Whether a function of the job may set timers in it. Those in processing time wait for the input; see {@link Timers}. */
+    public boolean hasJobsTimers() {
+        return parts.hasJobsTimers;
+    }
+
     /** Whether an erasure must cancel timers that run a function of the job. A window's find no state, and do nothing. */
     public boolean erasesFunctionsTimers() {
         return parts.erasesFunctionsTimers;
@@ -409,6 +414,13 @@ public final class Stage<K, V> {
         /** Says what to do when one of the stage's {@linkplain Context#timers timers} falls due. */
         public Builder<K, V> onTimer(TimerFunction<K> onTimer) {
             parts.onTimer = onTimer;
+            parts.hasJobsTimers = true;
+            return this;
+        }
+
+        /** A pipeline says this by itself, after {@link #onTimer}. See {@link Stage#hasJobsTimers}. */
+        public Builder<K, V> havingOnlyOperatorsTimers() {
+            parts.hasJobsTimers = false;
             return this;
         }
 

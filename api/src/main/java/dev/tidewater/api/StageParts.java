@@ -24,6 +24,7 @@ final class StageParts<K, V> implements Cloneable {
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
     boolean erasesFunctionsTimers;
+    boolean hasJobsTimers;
     boolean readsVersions;
 
     @Nullable

@@ -1,5 +1,6 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyState;
@@ -29,7 +30,7 @@ final class Chain {
     /** Where the key had come to when it set a timer in the past, until that has fired. Its operators' watermarks must not go back meanwhile. */
     static final ValueSpec<Point> REACHED = new ValueSpec<>("chain.reached", Codecs.record(Point.class));
 
-    private static final String TAG_START = Character.toString(Character.MAX_CODE_POINT);
+    private static final String TAG_START = EngineTimers.CHAIN_TAG_START;
     /** Behind every operator. */
     private static final int END = Character.MIN_SURROGATE - 1;
 

@@ -1,12 +1,12 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.api.Timer;
 import java.util.regex.Pattern;
 
 /** What a job's author called an operator. All that the operator stores is named after it. */
 record Name(String text) {
-    /** No tag that a person would choose starts with this. */
-    static final String TAG_START = "\u0002";
+    static final String TAG_START = EngineTimers.OPERATOR_TAG_START;
 
     private static final Pattern ALLOWED = Pattern.compile("[A-Za-z0-9_-]{1,100}");
 

@@ -17,7 +17,9 @@ interface Operator<K, V> extends Sink<K, V> {
         /** Timers of its own in event time, and records that are on time. */
         EVENT_TIME,
         /** It runs a job's own function, whose state and timers do not carry the operator's name. */
-        WHOLE_CONTEXT
+        WHOLE_CONTEXT,
+        /** That function has timers of its own. */
+        JOBS_TIMERS
     }
 
     Set<Needs> needs();

@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ProcessFunction}. */
 final class Processing<K, V, R> implements Operator<K, V> {
-    private static final Set<Needs> NEEDS = Set.of(Needs.WHOLE_CONTEXT);
-
+    private final Set<Needs> needs;
     private final Name name;
     private final ProcessFunction<K, V, R> function;
     private final Sink<K, R> next;
@@ -27,6 +26,7 @@ final class Processing<K, V, R> implements Operator<K, V> {
         this.name = name;
         this.function = function;
         this.next = next;
+        this.needs = handlesTimers() ? Set.of(Needs.WHOLE_CONTEXT, Needs.JOBS_TIMERS) : Set.of(Needs.WHOLE_CONTEXT);
     }
 
     static IllegalArgumentException sharing(Name function, String state) {
@@ -53,7 +53,7 @@ final class Processing<K, V, R> implements Operator<K, V> {
 
     @Override
     public Set<Needs> needs() {
-        return NEEDS;
+        return needs;
     }
 
     @Override

@@ -256,6 +256,9 @@ final class StagePlan<K, V> {
                             : successorAmongOperators(skipped);
                 }
             });
+            if (first(Operator.Needs.JOBS_TIMERS).isEmpty()) {
+ builder.havingOnlyOperatorsTimers();
+ }
         }
         return settings();
     }

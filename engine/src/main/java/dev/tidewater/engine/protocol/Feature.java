@@ -119,6 +119,9 @@ public enum Feature {
     /** The control log says which workers an operator has drained, so that no rescale calls them back. */
     RECORDED_DRAINS(2),
 
+    /** A job's timers in processing time wait for its input. Internal topics carry marks for that, which an older build would take for bad records. */
+    TIMERS_AFTER_INPUT(3),
+
     /** An earlier owner tells later ones itself when its pending outputs are published. */
     DIRECT_WORD_TO_HEIRS(2),
 

@@ -135,26 +135,6 @@ public record RangeStatus(
         return known == 0 && ranges.stream().anyMatch(range -> range.lag() == UNKNOWN) ? UNKNOWN : known;
     }
 
-    public RangeStatus waitingFor(Optional<Wait> wait) {
-        return new RangeStatus(
-                range,
-                epoch,
-                phase,
-                offset,
-                lag,
-                watermark,
-                load,
-                bytes,
-                bytesLeft,
-                problem,
-                blockedOn,
-                wait,
-                stalledMillis,
-                reading,
-                sources,
-                sightings);
-    }
-
     public RangeStatus withUnknownLag() {
         return new RangeStatus(
                 range,

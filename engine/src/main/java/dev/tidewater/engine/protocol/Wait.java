@@ -37,7 +37,9 @@ public enum Wait {
     @Case(47)
     TABLE("the table that it is joined with to be loaded or to catch up; see how the table's stages are doing"),
     @Case(70)
-    STOP("a new job to take over, since this one is being stopped, or has stopped, at a savepoint");
+    STOP("a new job to take over, since this one is being stopped, or has stopped, at a savepoint"),
+    @Case(900)
+    EARLIER_STAGE("the stages before it to catch up, so that its overdue timers may fire; see what those wait for");
 
     private final String words;
 

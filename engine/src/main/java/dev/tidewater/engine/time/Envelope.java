@@ -24,6 +24,7 @@ import java.util.Optional;
  * 5, timestamp, a {@link PartialAggregate}
  * 6, as 1, with a {@link SourceMark} before the value
  * 7, as 3, with the same
+ * 11, as 4, with times of day up to which the senders have processed the job's input
  * </pre>
  *
  * <p>Kind 4 is only in topics on the way to a join, and kind 3 also on the way to a broadcast lookup. Marks of progress are frequent, so they are varints, and each time is
@@ -40,6 +41,7 @@ public final class Envelope {
     private static final byte PARTIAL = 5;
     private static final byte MARKED_EVENT = 6;
     private static final byte MARKED_SOURCED_EVENT = 7;
+    private static final byte INPUT_TIMES = 11;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private Envelope() {}
@@ -80,7 +82,15 @@ public final class Envelope {
     }
 
     public static byte[] ofProgress(List<RangeWatermark> marks) {
-        ByteWriter out = new ByteWriter(16 + 6 * marks.size()).writeByte(PROGRESS);
+        return packed(PROGRESS, marks);
+    }
+
+    public static byte[] ofInputTimes(List<RangeWatermark> marks) {
+        return packed(INPUT_TIMES, marks);
+    }
+
+    private static byte[] packed(byte kind, List<RangeWatermark> marks) {
+        ByteWriter out = new ByteWriter(16 + 6 * marks.size()).writeByte(kind);
         long previous = 0;
         for (RangeWatermark mark : marks) {
             Range range = mark.range();
@@ -163,9 +173,17 @@ public final class Envelope {
     }
 
     public static boolean holdsProgress(Records records, int index) {
+        return holdsPacked(PROGRESS, records, index);
+    }
+
+    static boolean holdsInputTimes(Records records, int index) {
+        return holdsPacked(INPUT_TIMES, records, index);
+    }
+
+    private static boolean holdsPacked(byte kind, Records records, int index) {
         return records.keyLengths()[index] < 0
                 && records.valueLengths()[index] > 0
-                && kindOf(records, index) == PROGRESS;
+                && kindOf(records, index) == kind;
     }
 
     public static boolean holdsMarks(Records records, int index) {

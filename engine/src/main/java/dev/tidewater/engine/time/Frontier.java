@@ -17,11 +17,20 @@ public final class Frontier implements WatermarkRule {
         default void onRecord(Records records, int index) {}
     }
 
+    /** Is shown how far the senders have processed the job's input. */
+    public interface InputTimes {
+        InputTimes IGNORED = (_, _) -> {};
+
+        void onMarks(long offset, List<RangeWatermark> times);
+    }
+
+    private final InputTimes inputTimes;
     private final LowestMark marks;
     private final Reader reader;
 
     /** @param partitions those of all the stages that send to the topic, as the job numbers them */
-    public Frontier(List<Integer> partitions, Reader reader) {
+    public Frontier(List<Integer> partitions, Reader reader, InputTimes inputTimes) {
+        this.inputTimes = inputTimes;
         this.marks = new LowestMark(partitions);
         this.reader = reader;
     }
@@ -34,6 +43,8 @@ public final class Frontier implements WatermarkRule {
         }
         if (Envelope.holdsProgress(records, index)) {
             reader.onProgress(records.offsets()[index], Envelope.progressOf(records, index));
+        } else if (Envelope.holdsInputTimes(records, index)) {
+            inputTimes.onMarks(records.offsets()[index], Envelope.progressOf(records, index));
         } else {
             reader.onRecord(records, index);
         }
@@ -42,6 +53,6 @@ public final class Frontier implements WatermarkRule {
 
     @Override
     public boolean isEvent(Records records, int index) {
-        return !Envelope.holdsMarks(records, index) && !Envelope.holdsProgress(records, index);
+        return !Envelope.holdsMarks(records, index) && !Envelope.holdsProgress(records, index) && !Envelope.holdsInputTimes(records, index);
     }
 }

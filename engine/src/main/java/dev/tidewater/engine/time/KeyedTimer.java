@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -34,6 +35,13 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
         String tag = new String(name, in.position(), in.remaining(), StandardCharsets.UTF_8);
         Timer.Domain domain = isIn(EVENT_TIME, name) ? Timer.Domain.EVENT_TIME : Timer.Domain.PROCESSING_TIME;
         return new KeyedTimer(key, new Timer(domain, timeOf(name), tag), name);
+    }
+
+    /** See {@link EngineTimers}. Their tags begin with no printable ASCII character, so most names need not be decoded. */
+    public static boolean isEngines(byte[] name) {
+        ByteReader in = new ByteReader(name, KEY_AT, name.length - KEY_AT);
+        in.skip(in.readVarInt());
+        return in.remaining() > 0 && name[in.position()] < ' ' && EngineTimers.include(named(name).timer());
     }
 
     public static boolean isOfKey(byte[] name, byte[] key) {

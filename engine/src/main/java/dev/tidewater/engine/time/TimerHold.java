@@ -9,6 +9,9 @@ import java.util.Optional;
  * clock is between them. A time before {@code fromMillis} shows that the later clock was ahead, and holds nothing.
  */
 public record TimerHold(long fromMillis, long untilMillis) {
+    /** It holds nothing, and says that its timer was already due when it was set. */
+    public static final Optional<TimerHold> DUE_WHEN_SET = Optional.of(new TimerHold(0, 0));
+
     private static final int BYTES = 2 * Long.BYTES;
 
     /** Of a timer's cell, whose value is usually empty. */

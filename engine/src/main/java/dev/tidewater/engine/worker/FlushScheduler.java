@@ -131,7 +131,7 @@ final class FlushScheduler {
     }
 
     /** A range is held back only if a snapshot or a merge of its own would free it. */
-    boolean hasRoomFor(RangeTask range) {
+    private boolean hasRoomFor(RangeTask range) {
         return range.whileOpen()
                 .map(RangeProcessor::state)
                 .filter(state ->

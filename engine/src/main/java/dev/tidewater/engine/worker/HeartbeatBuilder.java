@@ -33,8 +33,6 @@ final class HeartbeatBuilder {
     private final TaskContext taskContext;
     private final TermContext termContext;
     private final Collection<RangeTask> ranges;
-    private final FlushScheduler snapshots;
-    private final SavepointHandler cuts;
     private final JobIdleness idleness;
     private final StoreGuard guard;
     private final StoreBacklog backlog;
@@ -50,8 +48,6 @@ final class HeartbeatBuilder {
     HeartbeatBuilder(
             TaskContext taskContext,
             Collection<RangeTask> ranges,
-            FlushScheduler snapshots,
-            SavepointHandler cuts,
             JobIdleness idleness,
             StoreGuard guard,
             StoreBacklog backlog,
@@ -61,8 +57,6 @@ final class HeartbeatBuilder {
         this.taskContext = taskContext;
         this.termContext = taskContext.termContext();
         this.ranges = ranges;
-        this.snapshots = snapshots;
-        this.cuts = cuts;
         this.idleness = idleness;
         this.guard = guard;
         this.backlog = backlog;
@@ -154,7 +148,7 @@ final class HeartbeatBuilder {
                         .flatMap(range ->
                                 range
                                         .status()
-                                        .map(status -> status.waitingFor(waitOf(range, status.waitsFor())))
+                                        
                                         .stream())
                         .toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
@@ -211,14 +205,5 @@ final class HeartbeatBuilder {
                 .flatMap(range ->
                         range.whileOpen().flatMap(open -> open.reporter().demand()).stream())
                 .toList();
-    }
-
-    /** What keeps a range from its turn in the term's step says more than what it would do next. */
-    Optional<Wait> waitOf(RangeTask range, Optional<Wait> next) {
-        return next.map(own -> taskContext
-                .committer()
-                .waitsFor(range.epoch())
-                .or(() -> snapshots.waitOf(range))
-                .orElse(cuts.waitOf(range).orElse(own)));
     }
 }

@@ -43,7 +43,6 @@ final class LongWaitLog {
 
     private final TaskContext taskContext;
     private final Collection<RangeTask> ranges;
-    private final Function<RangeTask, Optional<Wait>> waitOf;
     private final Map<Epoch, Map<Wait, Integer>> ticksByCause = new HashMap<>();
 
     /** Null while no range is late. */
@@ -52,10 +51,9 @@ final class LongWaitLog {
     private long troubleSinceNanos;
     private long nextLineNanos = Long.MIN_VALUE / 2;
 
-    LongWaitLog(TaskContext taskContext, Collection<RangeTask> ranges, Function<RangeTask, Optional<Wait>> waitOf) {
+    LongWaitLog(TaskContext taskContext, Collection<RangeTask> ranges) {
         this.taskContext = taskContext;
         this.ranges = ranges;
-        this.waitOf = waitOf;
     }
 
     void tick(long nowNanos) {
@@ -96,7 +94,7 @@ final class LongWaitLog {
 
     private Wait causeOf(RangeTask range, long nowNanos) {
         boolean isMostlyPublishing = waitedNanos(range, nowNanos) > 2 * range.waitedNanos(nowNanos);
-        return isMostlyPublishing ? Wait.OUTPUTS : waitOf.apply(range).orElse(Wait.INPUT);
+        return isMostlyPublishing ? Wait.OUTPUTS : range.waitsFor().orElse(Wait.INPUT);
     }
 
     private boolean takeTurn(long nowNanos) {

@@ -14,6 +14,7 @@ import java.util.Collection;
 /**
  * Decides when a term's ranges confirm the ends of their partitions for the joins. A round ends in marks to every partition of
  * the topics on the way. So unless some worker wants those, rounds are rare, and most of them send none.
+ * The same rounds move the input clocks for which a later stage's timers wait.
  * Lookups in broadcast tables need only the rare ones, which show whether an event was read promptly.
  *
  * <p>That worker tells the leader, which tells the others. The wish lasts longer each time that it is renewed, so a lone record
@@ -61,7 +62,7 @@ final class ProgressRounds {
 
     /** Is called once the ranges have had their turns. */
     void step() {
-        if (!joins.areAligned() && !joins.timesLookups()) {
+        if (!joins.areAligned() && !joins.timesLookups() && !context.inputClocks().areSent()) {
             return;
         }
         long now = loop.nanos();
@@ -131,8 +132,12 @@ final class ProgressRounds {
         if (isWanted) {
             lastWantedNanos = lastRoundNanos;
         }
+        boolean movesClocks = !isIdle(lastRoundNanos) && context.inputClocks().areSent();
         isRoundOwed = false;
         for (RangeTask range : ranges) {
+            if (movesClocks) {
+                range.whileOpen().ifPresent(open -> open.inputTime().onMarksWanted());
+            }
             if (range.whileOpen().map(open -> open.tables().progress()).orElse(null) instanceof ConfirmedEnds ends) {
                 ends.ask(context.termContext().ports(), context.inputs().layout(), isWanted, context.wake());
             }

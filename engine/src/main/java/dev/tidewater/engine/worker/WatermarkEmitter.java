@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
  * output like any other, so it is published exactly once, behind all that its range has emitted.
  *
- * <p>Topics on the way to a join get marks of progress in the same way.
+ * <p>Topics on the way to a join get marks of progress in the same way, and those on the way to a job's timers get marks of the
+ * senders' input clocks.
  *
  * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
  * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
@@ -50,7 +51,8 @@ final class WatermarkEmitter {
     /** What a mark tells of its range. */
     private enum Kind {
         WATERMARK,
-        PROGRESS;
+        PROGRESS,
+        INPUT_TIME;
 
         long of(RangeProcessor range) {
             if (this == WATERMARK) {
@@ -58,11 +60,14 @@ final class WatermarkEmitter {
                         ? WatermarkRule.NONE
                         : range.marks().nextMark();
             }
+            if (this == INPUT_TIME) {
+ return range.inputTime().nextMark();
+ }
             return Objects.requireNonNull(range.tables().progress()).deliveredMillis();
         }
 
         byte[] encode(List<RangeWatermark> marks) {
-            return this == WATERMARK ? Envelope.ofMarks(marks) : Envelope.ofProgress(marks);
+            return switch (this) { case WATERMARK -> Envelope.ofMarks(marks); case PROGRESS -> Envelope.ofProgress(marks); case INPUT_TIME -> Envelope.ofInputTimes(marks); };
         }
     }
 
@@ -127,13 +132,16 @@ final class WatermarkEmitter {
                         true,
                         nanos()));
             }
+            if (taskContext.inputClocks().readsMarks(i)) {
+                feeds.add(new Feed(Kind.INPUT_TIME, taskContext.stages().sendersTo(stage), layout.inputs().get(i), true, nanos()));
+            }
         }
     }
 
     void sendIfDue() {
         for (Feed feed : feeds) {
             sendAfter(roundNanos(feed), feed, false);
-            if (feed.kind == Kind.PROGRESS
+            if (feed.kind != Kind.WATERMARK
                     && nanos() - feed.sentNanos >= sealingPauseNanos(feed)
                     && isNews(feed, marksFor(feed))) {
                 taskContext.committer().commitSoon();
@@ -145,7 +153,7 @@ final class WatermarkEmitter {
     void addToCommit() {
         for (Feed feed : feeds) {
             if (feed.isAwaited) {
-                sendAfter(sealingPauseNanos(feed), feed, feed.kind == Kind.PROGRESS);
+                sendAfter(sealingPauseNanos(feed), feed, feed.kind != Kind.WATERMARK);
             }
         }
     }

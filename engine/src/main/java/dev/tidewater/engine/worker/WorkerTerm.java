@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.worker.order.InputClocks;
+import dev.tidewater.engine.worker.order.StableEnds;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -88,6 +90,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final WatermarkEmitter marks;
     private final ProgressRounds progressRounds;
     private final SavepointHandler cuts;
+    private final TermHolds holds;
     private final PartCopies partCopies;
     private final StoreGuard guard;
     private final CallTrace trace;
@@ -197,6 +200,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                                 committer::restateSoon)),
                 latencyLog,
                 inputs,
+ new InputClocks(job, layout, termContext.features(), new StableEnds(ports.loop(), ports.log(), clock, committer::roundNanos), clock),
                 draft,
                 committer,
                 new Skips(),
@@ -210,6 +214,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.departures = new MigrationSource(migration, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(termContext, layout);
         this.cuts = new SavepointHandler(taskContext, ranges);
+        this.holds = new TermHolds(clock, committer, snapshots, cuts);
         this.partCopies = new PartCopies(termContext, migration.replay());
         this.waiver = new JournalWaiver(committer, ranges.values());
         this.repairs = new StoreRepairer(termContext, leftovers, ranges.values(), committer::restatement);
@@ -224,17 +229,13 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.reads = new QueryHandler(taskContext, ranges.values());
         this.reports = new HeartbeatBuilder(
                 taskContext,
-                ranges.values(),
-                snapshots,
-                cuts,
-                idleness,
-                guard,
+                ranges.values(), idleness, guard,
                 backlog,
                 scrubber,
                 worker,
                 parts::problems);
         this.longWaits =
-                new LongWaitLog(taskContext, ranges.values(), range -> reports.waitOf(range, range.waitsFor()));
+                new LongWaitLog(taskContext, ranges.values());
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
@@ -437,7 +438,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         }
         for (Grant grant : assignment.grants()) {
             RangeTask range =
-                    ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(taskContext, grant, this::frozenCopy));
+                    ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(taskContext, grant, this::frozenCopy, holds::waitOf));
             range.update(grant);
             range.beginIfReady(handovers);
         }
@@ -478,15 +479,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         long deadlineNanos =
                 sortedNanos + Math.clamp(WORK_PER_SORT * (sortedNanos - startNanos), STEP_NANOS, LONGEST_STEP_NANOS);
         boolean more = false;
-        boolean knowsTheTime = !taskContext.stages().clock().awaitsPoll();
         for (RangeTask range : inTurn) {
             taskContext.committer().beginTurn(sharesCommits ? inTurn.size() : 1);
-            if (knowsTheTime
-                    && taskContext.committer().hasRoomFor(range.epoch())
-                    && snapshots.hasRoomFor(range)
-                    && !cuts.isPaused(range)) {
-                more |= range.process(startNanos, deadlineNanos);
-            }
+            more |= range.process(startNanos, deadlineNanos);
             taskContext.committer().endTurn(range.epoch());
         }
         if (snapshots.waitsForCommit()) {

@@ -200,6 +200,7 @@ public final class Stages {
             TimeLeaps.Surroundings surroundings,
             UsedTimes used,
             Frontier.Reader reader,
+            Frontier.InputTimes inputTimes,
             @Nullable RangeLookups lookups) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
@@ -207,7 +208,7 @@ public final class Stages {
                     .map(time -> boundedLateness(
                             stage, time, partition, history, commits, guard, surroundings, used, lookups));
         }
-        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
+        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader, inputTimes));
     }
 
     /** The partitions of the stages that write to a stage's internal topic. */

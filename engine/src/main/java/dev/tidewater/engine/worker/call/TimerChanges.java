@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
@@ -38,6 +40,9 @@ public final class TimerChanges implements Timers {
     /** Whether each is to be set. */
     private final Map<Timer, Boolean> changes = new LinkedHashMap<>();
 
+    /** Those in processing time that were due when they were set. */
+    private final Set<Timer> dueWhenSet = new HashSet<>();
+
     private Watermark watermark = Watermark.NONE;
     private long leastNowMillis;
 
@@ -68,6 +73,7 @@ public final class TimerChanges implements Timers {
         doubtMillis = 0;
         if (!changes.isEmpty()) {
             changes.clear();
+            dueWhenSet.clear();
         }
     }
 
@@ -93,6 +99,11 @@ public final class TimerChanges implements Timers {
 
     public void forEach(BiConsumer<Timer, Boolean> action) {
         changes.forEach(action);
+    }
+
+    /** The call may take effect much later, so only it can tell. */
+    public boolean wasDueWhenSet(Timer timer) {
+        return !dueWhenSet.isEmpty() && dueWhenSet.contains(timer);
     }
 
     /** What keeps a timer from firing early if it was counted from a clock that is behind. A sweep checks the time for itself. */
@@ -169,6 +180,11 @@ public final class TimerChanges implements Timers {
     @Override
     public void set(Timer timer) {
         changes.put(usable(timer), true);
+        if (timer.domain() == Timer.Domain.PROCESSING_TIME
+                && stage.hasJobsTimers()
+                && timer.atMillis() <= Math.max(clock.nowMillis(), leastNowMillis)) {
+            dueWhenSet.add(timer);
+        }
     }
 
     @Override

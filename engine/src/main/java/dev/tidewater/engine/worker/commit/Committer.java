@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.commit;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.journal.FencedAppender;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.journal.JournalRecord.Commit;
@@ -145,10 +146,6 @@ public final class Committer {
                 && outputs.backpressure().hasRoom();
     }
 
-    public boolean hasRoomFor(Epoch epoch) {
-        return hasRoom() && !outputs.backpressure().blocks(epoch);
-    }
-
     /** Takes no more records, and runs an action once the journal says that all outputs are published. A finisher then has nothing to find out. */
     public void quit(Runnable onPublished) {
         quitting = true;
@@ -184,17 +181,15 @@ public final class Committer {
         return !journal.isWaived();
     }
 
-    /** Why a range has no room, or why what it has processed does not count yet. */
-    public Optional<Wait> waitsFor(Epoch epoch) {
+    /** Why a range has no room, or null if it has. */
+    public @Nullable Wait waitOf(Epoch epoch) {
         if (outputs.awaitsSetup()) {
-            return Optional.of(Wait.OUTPUT_SETUP);
+            return Wait.OUTPUT_SETUP;
         }
-        if (outputs.backpressure().blocks(epoch)) {
-            return Optional.of(Wait.OUTPUTS);
+        if (!outputs.backpressure().hasRoom() || outputs.backpressure().blocks(epoch)) {
+            return Wait.OUTPUTS;
         }
-        return journal.stalledNanos() > settings.heartbeatInterval().toNanos()
-                ? Optional.of(Wait.COMMIT)
-                : Optional.empty();
+        return hasRoom() ? null : Wait.COMMIT;
     }
 
     public void commitSoon() {

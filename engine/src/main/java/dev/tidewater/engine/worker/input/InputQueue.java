@@ -481,7 +481,8 @@ public final class InputQueue implements RangeInput {
         endOffset = Math.max(endOffset, offset);
     }
 
-    long readOffset() {
+    /** Where its next read begins. */
+    public long readOffset() {
         return readOffset;
     }
 

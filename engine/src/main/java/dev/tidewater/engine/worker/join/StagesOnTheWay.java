@@ -9,11 +9,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** The stages of some kind, and those that send to them directly or through others. Stages and outputs are numbered as in the job. */
-final class StagesOnTheWay {
+public final class StagesOnTheWay {
     private final BitSet numbers = new BitSet();
     private final int[] readers;
 
-    StagesOnTheWay(Job job, Predicate<Stage<?, ?>> isGoal) {
+    public StagesOnTheWay(Job job, Predicate<Stage<?, ?>> isGoal) {
         List<Stage<?, ?>> stages = job.stages();
         for (int stage = stages.size() - 1; stage >= 0; stage--) {
             if (numbers.get(stage) || isGoal.test(stages.get(stage))) {
@@ -30,11 +30,11 @@ final class StagesOnTheWay {
         return numbers.isEmpty();
     }
 
-    boolean include(int stage) {
+    public boolean include(int stage) {
         return numbers.get(stage);
     }
 
-    IntStream stream() {
+    public IntStream stream() {
         return numbers.stream();
     }
 

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /** A time that rises as a position is reached. It forgets steps rather than grow without bound, which only makes the time rise later. */
-final class SteppedTime {
+public final class SteppedTime {
     static final int MAX_STEPS = 512;
 
     private record Step(long position, long millis) {}
@@ -14,7 +14,7 @@ final class SteppedTime {
     private long reachedMillis = WatermarkRule.NONE;
 
     /** Says that the time is at least this from a position on. Times must be given in order. */
-    void add(long position, long millis) {
+    public void add(long position, long millis) {
         while (!ahead.isEmpty() && ahead.getLast().position() >= position) {
             ahead.removeLast();
         }
@@ -25,11 +25,25 @@ final class SteppedTime {
     }
 
     /** The time never falls, even if the position does. */
-    long advanceTo(long position) {
+    public long advanceTo(long position) {
         while (!ahead.isEmpty() && ahead.getFirst().position() <= position) {
             reachedMillis = Math.max(reachedMillis, ahead.removeFirst().millis());
         }
         return reachedMillis;
+    }
+
+    /** The time at a position that is yet to be reached. */
+    public long at(long position) {
+        long millis = reachedMillis;
+        if (!ahead.isEmpty() && ahead.getFirst().position() <= position) {
+            for (Step step : ahead) {
+                if (step.position() > position) {
+                    break;
+                }
+                millis = Math.max(millis, step.millis());
+            }
+        }
+        return millis;
     }
 
     private void dropEveryOther() {

@@ -2,12 +2,6 @@ package dev.tidewater.engine.worker.order;
 
 /** Holds a range's calls back until the tables that they read are ready for them. Asking may have a table confirmed. */
 public interface Gate {
-    /** Whether the range may do nothing at all, since the job's tables are still being loaded. */
-    boolean awaitsLoad();
-
-    /** Whether it may do nothing until the job's feature level has risen. */
-    boolean awaitsLevel();
-
     /** Comes before each turn in which the range may make calls. */
     void beginTurn();
 
@@ -15,9 +9,6 @@ public interface Gate {
     boolean admitsEvent();
 
     boolean admitsTimer();
-
-    /** Whether {@link #admitsTimer} can ever be false. */
-    boolean holdsTimers();
 
     /** Whether events have left the input, and wait in the state for a table. */
     boolean holdsEvents();

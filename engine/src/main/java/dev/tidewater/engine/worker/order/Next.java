@@ -1,23 +1,31 @@
 package dev.tidewater.engine.worker.order;
 
-/** What a range is to do next, or why it can do nothing. */
-public enum Next {
-    /** Run the event at the head of the input. */
-    EVENT,
+import java.util.List;
+import java.util.stream.Stream;
+import dev.tidewater.engine.protocol.Wait;
 
-    /** Fire {@link Sequencer#dueTimer}. */
-    TIMER,
+/** What a range is to do next, or why it can do nothing. Every answer exists once, so giving one allocates nothing. */
+public sealed interface Next {
+    enum Call implements Next {
+        /** Run the event at the head of the input. */
+        EVENT,
 
-    /** The call whose turn it is has begun, and waits for state or for a service. */
-    PARKED_CALL,
-
-    /** A table that the next call may read has yet to catch up with it. */
-    TABLE,
+        /** Fire {@link Sequencer#dueTimer}. */
+        TIMER
+    }
 
     /** No event is queued and no timer is due. */
-    NO_INPUT;
+    record Idle() implements Next {
+        public static final Idle INSTANCE = new Idle();
+    }
 
-    public boolean isCall() {
-        return this == EVENT || this == TIMER;
+    record Waiting(Wait reason) implements Next {
+        private static final List<Waiting> ALL =
+                Stream.of(Wait.values()).map(Waiting::new).toList();
+
+        @SuppressWarnings("EnumOrdinal") // Only an index into the list above.
+        public static Waiting of(Wait reason) {
+            return ALL.get(reason.ordinal());
+        }
     }
 }

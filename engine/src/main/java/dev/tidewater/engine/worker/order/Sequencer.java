@@ -1,112 +1,155 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.time.KeyedTimer;
-import dev.tidewater.engine.worker.input.RangeInput;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.protocol.Wait;
 
 /**
- * Says what one range does next. Events go in the order of the input, and each timer that is due goes before the next event.
+ * Says what one range does next. Nothing else decides whether an event may run, and the range's status shows the last answer.
  *
- * <p>A turn is {@link #beginTurn}, {@link #readClock}, and then {@link #next} until that gives no call or the turn's time is up. The
- * answer stays the same until the caller has removed the event or the timer, or something has arrived. An event costs no allocation.
+ * <p>The first of these rules that fits gives the answer:
+ *
+ * <ol>
+ *   <li>If a {@link Hold} keeps the range from its turn, it waits for that.
+ *   <li>If a call blocks the range, or the call whose turn it is has been parked, it waits for that.
+ *   <li>If a timer is due before the next event, by the watermark or by its {@link DueTimes}, that fires once the {@link Gate} admits it.
+ *   <li>If an event is queued, it runs once the gate admits it. Events go in the order of the input.
+ * </ol>
+ *
+ * <p>A turn is {@link #beginTurn}, and then {@link #next} until that gives no call or the turn's time is up. The answer stays the same until
+ * the caller has removed the event or the timer, or something has arrived. An event costs no allocation.
  */
 public final class Sequencer {
     private final RangeInput input;
     private final @Nullable TimerSchedule timers;
+    private final TimerClock clock;
     private final StartedCalls calls;
     private final Gate gate;
-    private long turnMillis;
-    private long nowMillis;
+    private final List<Hold> holds;
+    private final Hold blockage;
+    private DueTimes times = DueTimes.NONE;
+    private Next last = Next.Idle.INSTANCE;
 
-    /** @param timers null if its stage has none */
-    public Sequencer(RangeInput input, @Nullable TimerSchedule timers, StartedCalls calls, Gate gate) {
+    /** Whether the last answer is that of a hold, though the range has nothing to run. */
+    private boolean isHeldIdle;
+
+    /**
+     * @param timers null if its stage has none
+     * @param holds each is asked before every turn, in this order
+     * @param blockage is asked before every call
+     */
+    public Sequencer(
+            RangeInput input,
+            @Nullable TimerSchedule timers,
+            TimerClock clock,
+            StartedCalls calls,
+            Gate gate,
+            List<Hold> holds,
+            Hold blockage) {
         this.input = input;
         this.timers = timers;
+        this.clock = clock;
         this.calls = calls;
         this.gate = gate;
+        this.holds = holds;
+        this.blockage = blockage;
     }
 
     /** Returns whether the range may have a turn. */
     public boolean beginTurn() {
-        if (gate.awaitsLoad() || gate.awaitsLevel()) {
-            return false;
+        clock.beginTurn();
+        for (Hold hold : holds) {
+            Wait reason = hold.waitsFor();
+            if (reason != null) {
+                last = Next.Waiting.of(reason);
+                isHeldIdle = !hasWork();
+                return false;
+            }
         }
+        isHeldIdle = false;
         input.beginTurn();
         gate.beginTurn();
         return true;
     }
 
-    /** The time of day stands still for the rest of the turn. */
-    public void readClock() {
-        turnMillis = clockMillis();
-    }
-
     public Next next() {
-        if (calls.headWaitsFor() != null) {
-            return Next.PARKED_CALL;
-        }
-        if (timers != null) {
-            nowMillis = calls.nowMillis(timers.followsTable() ? timers.nowMillis() : turnMillis);
-            // The exact watermark may cost a call of the job's function, so a bound is tried first.
-            if (timers.mayBeDue(input.lazyWatermark().atMost(), nowMillis)
-                    && timers.mayBeDue(calls.watermark(), nowMillis)) {
-                return gate.admitsTimer() ? Next.TIMER : Next.TABLE;
-            }
-        }
-        if (input.isEmpty()) {
-            return Next.NO_INPUT;
-        }
-        return gate.admitsEvent() ? Next.EVENT : Next.TABLE;
+        last = decide();
+        return last;
     }
 
-    /** The processing time of the call that {@link #next} has given. Timers in processing time up to this go before it. */
-    public long nowMillis() {
-        return nowMillis;
+    /** Those of the call that {@link #next} has given. */
+    public DueTimes times() {
+        return times;
     }
 
-    /** After {@link Next#TIMER}. Empty if none was due after all, or if {@link #awaitsTimers}. */
+    /** After {@link Next.Call#TIMER}. Empty if none was due after all, or if {@link #awaitsTimers}. */
     public Optional<KeyedTimer> dueTimer() {
-        return Objects.requireNonNull(timers).firstDue(calls.watermark(), nowMillis);
+        if (last != Next.Call.TIMER || timers == null) {
+            throw new IllegalStateException(input.range() + " was asked for a timer when its answer was " + last);
+        }
+        return timers.firstDue(calls.watermark(), times, eventHash());
     }
 
     /** Whether an empty {@link #dueTimer} means that timers are being loaded. */
     public boolean awaitsTimers() {
-        return Objects.requireNonNull(timers).mayBeDue(calls.watermark(), nowMillis);
+        return timers != null && timers.mayBeDue(calls.watermark(), times, eventHash());
     }
 
-    /** Empty if it has nothing to do. */
-    public Optional<Wait> waitsFor() {
-        if (gate.awaitsLoad() && (!input.isEmpty() || hasTimerDue())) {
-            return Optional.of(Wait.TABLE);
+    /**
+     * The last answer, for the status. Asking changes nothing.
+     *
+     * @param otherwise what the range waits for if it has no call to make, such as its input or a commit
+     */
+    public Optional<Wait> waitsFor(Optional<Wait> otherwise) {
+        return switch (last) {
+            case Next.Waiting(Wait reason) -> isHeldIdle ? otherwise.map(_ -> reason) : Optional.of(reason);
+            case Next.Call call when !input.isEmpty() -> Optional.of(call == Next.Call.TIMER ? Wait.TIMERS : Wait.TURN);
+            case Next.Call _, Next.Idle _ -> otherwise;
+        };
+    }
+
+    private Next decide() {
+        Wait reason = blockage.waitsFor();
+        reason = reason == null ? calls.headWaitsFor() : reason;
+        if (reason != null) {
+            return Next.Waiting.of(reason);
         }
-        if (gate.awaitsLevel() && !input.isEmpty()) {
-            return Optional.of(Wait.TABLE);
-        }
-        Wait ofHead = calls.headWaitsFor();
-        if (ofHead != null) {
-            return Optional.of(ofHead);
+        if (timers != null && mayTimerBeFirst(timers)) {
+            return gate.admitsTimer() ? Next.Call.TIMER : Next.Waiting.of(Wait.TABLE);
         }
         if (input.isEmpty()) {
-            boolean awaitsTable = gate.holdsEvents() || (gate.holdsTimers() && hasTimerDue() && !gate.admitsTimer());
-            return awaitsTable ? Optional.of(Wait.TABLE) : Optional.empty();
+            return gate.holdsEvents() ? Next.Waiting.of(Wait.TABLE) : Next.Idle.INSTANCE;
         }
-        if (!gate.admitsEvent()) {
-            return Optional.of(Wait.TABLE);
-        }
-        boolean timersFirst = timers != null && timers.mayBeDue(input.watermark(), clockMillis());
-        return Optional.of(timersFirst ? Wait.TIMERS : Wait.TURN);
+        return gate.admitsEvent() ? Next.Call.EVENT : Next.Waiting.of(Wait.TABLE);
     }
 
-    /** It may begin a load of timers, and say so only when it is asked again. */
-    private boolean hasTimerDue() {
+    private boolean mayTimerBeFirst(TimerSchedule schedule) {
+        DueTimes fixed = calls.fixedTimes();
+        if (fixed != null) {
+            times = fixed;
+        } else {
+            times = input.isEmpty() ? clock.withoutEvent() : clock.before(input.headBatch(), input.headIndex());
+        }
+        // The exact watermark may cost a call of the job's function, so a bound is tried first.
+        return schedule.mayBeDue(input.lazyWatermark().atMost(), times, eventHash())
+                && schedule.mayBeDue(calls.watermark(), times, eventHash());
+    }
+
+    private int eventHash() {
+        return input.isEmpty() ? TimerSchedule.NO_EVENT : input.headBatch().hashes()[input.headIndex()];
+    }
+
+    /** It may begin a load of timers, and say so only at a later turn. */
+    private boolean hasWork() {
+        if (!input.isEmpty() || calls.headWaitsFor() != null || gate.holdsEvents()) {
+            return true;
+        }
         return timers != null
-                && timers.firstDue(input.watermark(), clockMillis()).isPresent();
-    }
-
-    private long clockMillis() {
-        return timers == null ? 0 : timers.nowMillis();
+                && (timers.hasOverdue()
+                        || timers.firstDue(calls.watermark(), clock.withoutEvent(), TimerSchedule.NO_EVENT)
+                                .isPresent());
     }
 }

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.protocol.Wait;
 import org.jspecify.annotations.Nullable;
+import dev.tidewater.engine.protocol.Wait;
 
 /**
  * The calls that a range has started and that have yet to take effect. They hold both clocks still wherever moving one would put a
@@ -15,6 +15,7 @@ public interface StartedCalls {
     /** Event-time timers up to this go before the next event. */
     long watermark();
 
-    /** Processing-time timers up to this go before the next event. It is the argument, unless a call has fixed another time. */
-    long nowMillis(long wallMillis);
+    /** Those of the next event, or null if no call has fixed them. */
+    @Nullable
+    DueTimes fixedTimes();
 }

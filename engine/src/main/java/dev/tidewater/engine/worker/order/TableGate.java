@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -18,7 +19,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What one range knows of its join's table and of its broadcast tables, and what its commits record of that. */
-public final class TableGate implements Gate {
+public final class TableGate implements Gate, Hold {
     private final Loop loop;
     private final RangeInput input;
     private final InputFetcher inputs;
@@ -52,14 +53,10 @@ public final class TableGate implements Gate {
         return progress;
     }
 
+    /** The job's tables may still be loading, or its joins may need a higher feature level. */
     @Override
-    public boolean awaitsLoad() {
-        return inputs.layout().awaitsTables(input.range().partition());
-    }
-
-    @Override
-    public boolean awaitsLevel() {
-        return joins.awaitLevel();
+    public @Nullable Wait waitsFor() {
+        return inputs.layout().awaitsTables(input.range().partition()) || joins.awaitLevel() ? Wait.TABLE : null;
     }
 
     @Override
@@ -82,11 +79,6 @@ public final class TableGate implements Gate {
     @Override
     public boolean admitsTimer() {
         return broadcasts == null || broadcasts.admitsTimer(loop.nanos());
-    }
-
-    @Override
-    public boolean holdsTimers() {
-        return broadcasts != null;
     }
 
     @Override

@@ -81,7 +81,7 @@ final class CallEffects {
         counters.draftMetrics.add(done.metrics());
         changes.addOutputs(key, uncombined(key, timer));
         if (timers != null) {
-            timers.write(key, done.timers(), window.nowMillis(Long.MIN_VALUE));
+            timers.write(key, done.timers(), window.fixedTimes());
         }
         if (!done.prefetches().isEmpty()) {
             state.prefetch(key, done.prefetches());

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.order.DueTimes;
+import java.util.function.Predicate;
+import dev.tidewater.engine.worker.order.TimerClock;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
@@ -55,6 +58,7 @@ final class CallWindow implements StartedCalls {
     private final StateBackend backend;
     private final @Nullable RangeTimers timers;
     private final @Nullable TimerForesight foresight;
+    private final TimerClock clock;
     private final RangeKeys keys;
     private final TableGate tables;
     private final @Nullable RangeLookups lookups;
@@ -85,6 +89,7 @@ final class CallWindow implements StartedCalls {
             RangeInput input,
             StateBackend backend,
             @Nullable RangeTimers timers,
+            TimerClock clock,
             RangeKeys keys,
             UndeclaredStates.OfRange undeclared,
             TableGate tables,
@@ -101,6 +106,7 @@ final class CallWindow implements StartedCalls {
         this.timers = timers;
         // A timer's lookup time is known only once the event that makes it due has taken effect.
         this.foresight = timers == null || lookups != null ? null : new TimerForesight(timers, keys);
+        this.clock = clock;
         this.keys = keys;
         this.calls = new PendingCalls(taskContext, input, timers);
         this.runner = new CallRunner(
@@ -142,12 +148,14 @@ final class CallWindow implements StartedCalls {
     }
 
     @Override
-    public long nowMillis(long wallMillis) {
-        return calls.nowMillis(wallMillis);
-    }
+    public @Nullable DueTimes fixedTimes() { return calls.fixedTimes(); }
+
+    boolean isEmpty() {
+ return calls.isEmpty();
+ }
 
     /** The outcome of the event at the head of the input. Unless it waits, {@link #endTurn} or {@link #onBlocked} follows. */
-    Outcome runEvent(KeyHandle key, long nowMillis, boolean hot) {
+    Outcome runEvent(KeyHandle key, DueTimes times, boolean hot) {
         PendingCall pending = calls.ofNextEvent();
         if (pending != null) {
             return takeTurn(pending, hot);
@@ -162,18 +170,18 @@ final class CallWindow implements StartedCalls {
         Outcome outcome =
                 running.leave(spare.run(key, batch.partition(), batch.records(), input.headIndex(), watermark, hot));
         return outcome instanceof Outcome.Waits
-                ? park(calls.addEvent(key, batch, input.headIndex(), input.headRank(), watermark, nowMillis), outcome)
+                ? park(calls.addEvent(key, batch, input.headIndex(), input.headRank(), watermark, times), outcome)
                 : outcome;
     }
 
     /** The same for the first timer that is due. */
-    Outcome fire(KeyHandle key, KeyedTimer due, long nowMillis) {
+    Outcome fire(KeyHandle key, KeyedTimer due, DueTimes times) {
         PendingCall pending = calls.of(due);
         boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
         running.enter(partition, due);
         Outcome outcome =
-                running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
+                running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, times.nowMillis()));
         if (foresight != null && outcome instanceof Outcome.Asks) {
             foresight.onTimerAsked();
         }
@@ -181,7 +189,7 @@ final class CallWindow implements StartedCalls {
             timerTurnsUntilSearch = 0;
         }
         return outcome instanceof Outcome.Waits && pending == null
-                ? park(calls.addTimer(key, due, watermark, nowMillis), outcome)
+                ? park(calls.addTimer(key, due, watermark, times), outcome)
                 : outcome;
     }
 
@@ -372,7 +380,6 @@ final class CallWindow implements StartedCalls {
     private boolean searchEvents() {
         long before = calls.lastEventRank();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
-            long wallMillis = timers == null ? 0 : timers.nowMillis();
             input.lookAhead(tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
                 if (rank > before && calls.lastEventRank() == before) {
                     warmFrom(batch, index);
@@ -380,7 +387,7 @@ final class CallWindow implements StartedCalls {
                 KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(
-                            key, batch, index, rank, keys.watermarkForEventOf(key, watermark), wallMillis);
+                            key, batch, index, rank, keys.watermarkForEventOf(key, watermark), clock.before(batch, index));
                     pending.awaitsJudgement = awaitsJudgement;
                     if (foresight != null) {
                         foresight.onEventFound(pending, watermark);
@@ -408,13 +415,18 @@ final class CallWindow implements StartedCalls {
             return;
         }
         haveEventsAdvanced = false;
-        long nowMillis = nowMillis(timers.nowMillis());
+        // Timers in event time have no use for these.
+        DueTimes times = Objects.requireNonNullElse(fixedTimes(), DueTimes.NONE);
         Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
-        long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
-        timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));
+        Predicate<KeyedTimer> taker = timer -> calls.of(timer) != null || addTimer(timer, times);
+        if (calls.hasProcessingTimers()) {
+            timers.lookAhead(times, taker);
+        } else {
+            timers.lookAheadInEventTime(input.readWatermark(), taker);
+        }
         if (foresight != null && foresight.isInUse() && domain == Timer.Domain.EVENT_TIME) {
             for (PendingCall event : calls.events()) {
-                foresight.timerAfter(event).ifPresent(timer -> addForeseen(event, timer, nowMillis));
+                foresight.timerAfter(event).ifPresent(timer -> addForeseen(event, timer, times));
             }
         }
         // Timers that were set since the last search can be due before those that it left waiting for room.
@@ -434,15 +446,15 @@ final class CallWindow implements StartedCalls {
         return !timersToStart.isEmpty();
     }
 
-    private void addForeseen(PendingCall setter, KeyedTimer timer, long nowMillis) {
-        if (calls.of(timer) == null && addTimer(timer, nowMillis)) {
+    private void addForeseen(PendingCall setter, KeyedTimer timer, DueTimes times) {
+        if (calls.of(timer) == null && addTimer(timer, times)) {
             setter.foreseen = Objects.requireNonNull(calls.of(timer));
             setter.foreseen.setter = setter;
         }
     }
 
     /** Returns whether there was room for it. */
-    private boolean addTimer(KeyedTimer timer, long nowMillis) {
+    private boolean addTimer(KeyedTimer timer, DueTimes times) {
         if (calls.timerCount() >= MAX_PENDING_TIMERS || !calls.timerShare.hasRoomForCall()) {
             return false;
         }
@@ -450,7 +462,7 @@ final class CallWindow implements StartedCalls {
         long watermark = PendingCalls.isInProcessingTime(timer)
                 ? watermark()
                 : input.watermarkReaching(timer.timer().atMillis());
-        calls.addTimer(key, timer, Math.max(watermark, keys.leastWatermarkOf(key)), nowMillis);
+        calls.addTimer(key, timer, Math.max(watermark, keys.leastWatermarkOf(key)), times);
         return true;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
@@ -95,9 +96,16 @@ final class FailurePolicy {
         return blockage.isBlocked();
     }
 
-    /** Whether it is too soon to try the call that blocks the range again. */
-    boolean isResting() {
-        return blockage.isResting();
+    /** Holds the range while it is too soon to try the call that blocks it again. */
+    @Nullable
+    Wait waitsForRetry() {
+        return blockage.isResting() ? Wait.CALL : null;
+    }
+
+    /** Holds the range until its outputs have their schemas. */
+    @Nullable
+    Wait waitsForSchemas() {
+        return outputSchemas.areAwaited() ? Wait.CALL : null;
     }
 
     Optional<CallSite> blockedAt() {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -39,9 +40,9 @@ final class PendingCall {
 
     /**
      * @param rank see {@link RangeInput#headRank}
-     * @param nowMillis the processing-time timers that are due by then go before it, and no later ones
+     * @param times the processing-time timers that are due by these go before it, and no later ones
      */
-    record OfEvent(InputBatch batch, int index, long rank, long nowMillis) implements Work {
+    record OfEvent(InputBatch batch, int index, long rank, DueTimes times) implements Work {
         long offset() {
             return batch.records().offsets()[index];
         }

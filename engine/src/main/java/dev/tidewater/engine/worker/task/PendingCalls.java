@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -57,13 +58,13 @@ final class PendingCalls {
     private final Map<ByteBuffer, PendingCall.Key> recordKeys = new HashMap<>();
 
     private long lastEventRank = -1;
-    private long latestNowMillis;
+    private DueTimes latestTimes = DueTimes.NONE;
 
     /** While any processing-time timer is pending, both clocks stand where they were when the first was added. */
     private int processingTimers;
 
     private long frozenWatermark;
-    private long frozenNowMillis;
+    private DueTimes frozenTimes = DueTimes.NONE;
 
     PendingCalls(TaskContext taskContext, RangeInput input, @Nullable RangeTimers timers) {
         this.input = input;
@@ -99,12 +100,13 @@ final class PendingCalls {
         return processingTimers > 0 ? frozenWatermark : input.watermark();
     }
 
-    /** Processing-time timers up to this go before the next event. */
-    long nowMillis(long wallMillis) {
+    /** Processing-time timers up to these go before the next event. Null while no call is pending that they could overtake. */
+    @Nullable
+    DueTimes fixedTimes() {
         if (processingTimers > 0) {
-            return frozenNowMillis;
+            return frozenTimes;
         }
-        return events.isEmpty() ? wallMillis : ((OfEvent) events.getFirst().work).nowMillis();
+        return events.isEmpty() ? null : ((OfEvent) events.getFirst().work).times();
     }
 
     /** That of the event at the head of the input, if it has one. */
@@ -145,10 +147,11 @@ final class PendingCalls {
     }
 
     /** Events must be added in order. */
-    PendingCall addEvent(KeyHandle key, InputBatch batch, int index, long rank, Watermark watermark, long nowMillis) {
+    PendingCall addEvent(KeyHandle key, InputBatch batch, int index, long rank, Watermark watermark, DueTimes times) {
         // The time of day can jump back.
-        latestNowMillis = Math.max(nowMillis, events.isEmpty() ? nowMillis(nowMillis) : latestNowMillis);
-        OfEvent event = new OfEvent(batch, index, rank, latestNowMillis);
+        DueTimes before = events.isEmpty() ? fixedTimes() : latestTimes;
+        latestTimes = before == null ? times : before.atLeast(times);
+        OfEvent event = new OfEvent(batch, index, rank, latestTimes);
         PendingCall pending = add(key, event, watermark, eventShare);
         lastEventRank = rank;
         events.add(pending);
@@ -161,13 +164,13 @@ final class PendingCalls {
     }
 
     /** @param watermark the one that the job is to see */
-    PendingCall addTimer(KeyHandle key, KeyedTimer timer, long watermark, long nowMillis) {
+    PendingCall addTimer(KeyHandle key, KeyedTimer timer, long watermark, DueTimes times) {
         if (isInProcessingTime(timer)) {
             frozenWatermark = watermark();
-            frozenNowMillis = nowMillis(nowMillis);
+            frozenTimes = Objects.requireNonNullElse(fixedTimes(), times);
             processingTimers++;
         }
-        PendingCall pending = add(key, new OfTimer(timer, nowMillis), Watermark.of(watermark), timerShare);
+        PendingCall pending = add(key, new OfTimer(timer, times.nowMillis()), Watermark.of(watermark), timerShare);
         byTimer.put(timer, pending);
         timerShare.addKeyBytes(unusualBytesOf(timer));
         return pending;
@@ -215,7 +218,8 @@ final class PendingCalls {
         KeyHandle key = pending.key.cached;
         return switch (pending.work) {
             case OfEvent _ -> pending.earlier == null && followsOnlyEvents(pending);
-            case OfTimer timer -> Objects.requireNonNull(timers).isNextOf(key, timer.timer(), watermark());
+            case OfTimer timer when isInProcessingTime(timer.timer()) -> Objects.requireNonNull(timers).isNextInProcessingTime(key, timer.timer(), watermark(), frozenTimes);
+ case OfTimer timer -> Objects.requireNonNull(timers).isNextInEventTime(key, timer.timer(), watermark());
         };
     }
 
@@ -223,7 +227,7 @@ final class PendingCalls {
     boolean followsOnlyEvents(PendingCall pending) {
         return pending.work instanceof OfEvent event
                 && (timers == null
-                        || !timers.mayHaveDue(pending.key.cached, pending.watermark.atMost(), event.nowMillis()));
+                        || !timers.mayHaveDue(pending.key.cached, pending.watermark.atMost(), event.times()));
     }
 
     static boolean isInProcessingTime(KeyedTimer timer) {

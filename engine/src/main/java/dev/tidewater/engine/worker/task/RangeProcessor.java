@@ -1,5 +1,10 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.order.Hold;
+import dev.tidewater.engine.worker.order.InputClock;
+import java.util.List;
+import dev.tidewater.engine.worker.order.TimerClock;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -59,6 +64,7 @@ public final class RangeProcessor {
     private final CallEffects effects;
     private final PlacementWatch placement;
     private final FailurePolicy failures;
+    private final InputTime inputTime;
     private final LoadMeter load;
     private final RangeReporter reporter;
     private final int[] nextHashes = new int[CALLS_PER_CLOCK_READING];
@@ -69,6 +75,8 @@ public final class RangeProcessor {
             Checkpoint start,
             RangePosition position,
             RangeState state,
+            Hold termHold,
+            @Nullable InputClock inputClock,
             @Nullable InputProgress progress,
             @Nullable RangeLookups lookups) {
         Stages stages = taskContext.stages();
@@ -93,16 +101,21 @@ public final class RangeProcessor {
         this.undeclared = stages.undeclaredIn(partition).ofRange(start.notes());
         BroadcastGate broadcasts = stages.broadcasts().newGate(call.stage(), loop.nanos());
         this.tables = new TableGate(loop, input, taskContext.inputs(), stages.joins(), progress, broadcasts, lookups);
+        TimerClock clock = new TimerClock(timers, call.stage().hasJobsTimers() ? inputClock : null, loop::nanos);
         this.window =
-                new CallWindow(taskContext, start.epoch(), input, backend, timers, keys, undeclared, tables, lookups);
-        this.sequencer = new Sequencer(input, timers, window, tables);
+                new CallWindow(taskContext, start.epoch(), input, backend, timers, clock, keys, undeclared, tables, lookups);
         this.checkpoints = new RangeCheckpoints(taskContext, start, position, state, changes, tables, undeclared);
         this.marks = new RangeMarks(stages, position, checkpoints, keys, window, timers);
         this.effects = new CallEffects(taskContext, input, state, changes, window, marks, timers);
         this.failures = new FailurePolicy(taskContext, position, keys, window, effects, checkpoints, placement);
+        // A range whose topic has gained partitions is replaced by one that reads them.
+        Hold growth = () -> position.home().isBlocked() ? Wait.INPUT : null;
+        List<Hold> holds = List.of(termHold, failures::waitsForSchemas, growth, tables);
+        this.sequencer = new Sequencer(input, timers, clock, window, tables, holds, failures::waitsForRetry);
+        this.inputTime = new InputTime(taskContext, call.stage(), inputClock, progress, timers, window);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.reporter = new RangeReporter(
-                taskContext, position, state, checkpoints, marks, sequencer, tables, failures, window, load);
+                taskContext, position, state, checkpoints, marks, sequencer, tables, failures, window, inputTime, load);
     }
 
     public RangeState state() {
@@ -129,13 +142,19 @@ public final class RangeProcessor {
         return reporter;
     }
 
+    public InputTime inputTime() {
+        return inputTime;
+    }
+
     OutputSchemas outputSchemas() {
         return failures.outputSchemas();
     }
 
     /** Takes one turn. Returns whether it could go on at once. */
     boolean process(long deadlineNanos) {
-        if (outputSchemas().areAwaited() || position.home().isBlocked() || !sequencer.beginTurn()) {
+        inputTime.beginTurn();
+        leftOut = !sequencer.beginTurn();
+        if (leftOut) {
             return false;
         }
         reporter.onTurnBegun();
@@ -146,15 +165,16 @@ public final class RangeProcessor {
             window.forgetLastEvent();
         }
         if (timers != null) {
-            timers.deleteFired();
+            timers.endTurn();
         }
+        inputTime.endTurn();
         checkpoints.commitSoonIfAdvanced();
         more |= window.runAhead(deadlineNanos);
         stageMeter.onTurn(counters.events - eventsBefore, load.endTurn());
         return more;
     }
 
-    /** Whether the step's time was up before it could do anything, when it was last asked to process. */
+    /** Whether it was held, or the step's time was up before it could do anything, when it was last asked to process. */
     boolean wasLeftOut() {
         return leftOut;
     }
@@ -168,6 +188,9 @@ public final class RangeProcessor {
         if (timers != null) {
             tables.tickJoin(timers);
         }
+        if (!position.isStopped()) {
+ inputTime.tick();
+ }
         reporter.measureWait();
     }
 
@@ -185,19 +208,13 @@ public final class RangeProcessor {
 
     /** Returns whether it stopped for want of time. */
     private boolean makeCalls(long deadlineNanos) {
-        leftOut = false;
-        if (failures.isResting()) {
-            return false;
-        }
         if (timers != null
                 && committer.hasRoom()
                 && timers.dropLeftovers(input.lazyWatermark().atMost(), CALLS_PER_TURN)) {
             return true;
         }
-        sequencer.readClock();
         for (int calls = 0; ; calls++) {
-            Next next = sequencer.next();
-            if (!next.isCall()) {
+            if (!(sequencer.next() instanceof Next.Call next)) {
                 return false;
             }
             // Also after the first, so that a run of slow calls gives the loop back after each.
@@ -211,7 +228,9 @@ public final class RangeProcessor {
             if (calls % CALLS_PER_CLOCK_READING == 0 && !input.isEmpty()) {
                 backend.warm(nextHashes, input.peekHashes(nextHashes));
             }
-            if (!(next == Next.TIMER ? takeTimer() : takeEvent())) {
+            if (!(next == Next.Call.TIMER ? takeTimer() : takeEvent())) {
+ // For the status, since the call may now be parked or block the range.
+ var _ = sequencer.next();
                 return false;
             }
             failures.onProgress();
@@ -244,7 +263,7 @@ public final class RangeProcessor {
         if (screening != Screening.CALL) {
             return screening == Screening.SET_ASIDE;
         }
-        Outcome outcome = window.runEvent(key, sequencer.nowMillis(), effects.isHot(key));
+        Outcome outcome = window.runEvent(key, sequencer.times(), effects.isHot(key));
         boolean isDone = switch (outcome) {
             case Outcome.Done _ -> {
                 input.onHeadAccepted();
@@ -278,7 +297,7 @@ public final class RangeProcessor {
     }
 
     private boolean fire(KeyHandle key, KeyedTimer due) {
-        switch (window.fire(key, due, sequencer.nowMillis())) {
+        switch (window.fire(key, due, sequencer.times())) {
             case Outcome.Done _, Outcome.Late _ -> {
                 if (!failures.keepsWhatWasGivenUp(due)) {
                     return false;

@@ -30,6 +30,7 @@ public final class RangeReporter {
     private final TableGate tables;
     private final FailurePolicy failures;
     private final CallWindow window;
+    private final InputTime inputTime;
     private final LoadMeter load;
 
     RangeReporter(
@@ -42,7 +43,7 @@ public final class RangeReporter {
             TableGate tables,
             FailurePolicy failures,
             CallWindow window,
-            LoadMeter load) {
+InputTime inputTime, LoadMeter load) {
         this.taskContext = taskContext;
         this.loop = taskContext.termContext().ports().loop();
         this.position = position;
@@ -54,6 +55,7 @@ public final class RangeReporter {
         this.tables = tables;
         this.failures = failures;
         this.window = window;
+        this.inputTime = inputTime;
         this.load = load;
     }
 
@@ -128,9 +130,10 @@ public final class RangeReporter {
     }
 
     Optional<Wait> waitsFor() {
-        if (failures.problem().isPresent()) {
-            return Optional.of(Wait.CALL);
-        }
-        return sequencer.waitsFor().or(() -> checkpoints.isAllCounted() ? input.waitsFor() : Optional.of(Wait.COMMIT));
+        return sequencer.waitsFor(checkpoints.isAllCounted() ? input.waitsFor().or(this::waitOfTimers) : Optional.of(Wait.COMMIT));
+    }
+
+    private Optional<Wait> waitOfTimers() {
+        return inputTime.awaitsSenders() ? Optional.of(Wait.EARLIER_STAGE) : Optional.empty();
     }
 }

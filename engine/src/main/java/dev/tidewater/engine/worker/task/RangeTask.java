@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.order.Hold;
+import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -70,6 +72,7 @@ public final class RangeTask implements Participant {
 
     private final TaskContext taskContext;
     private final Function<Epoch, Optional<RangeState>> frozenCopies;
+    private final Hold termHold;
     private final InputQueue input;
     private final EpochLog log;
     private final TaskPriority turn;
@@ -92,8 +95,12 @@ public final class RangeTask implements Participant {
     /** What its checkpoint says of open requests, once it is released. */
     private long closingRequestMillis;
 
-    /** @param frozenCopies finds this term's closed epochs */
-    public RangeTask(TaskContext taskContext, Grant grant, Function<Epoch, Optional<RangeState>> frozenCopies) {
+    /**
+     * @param frozenCopies finds this term's closed epochs
+     * @param termHolds says what keeps a range from its turn, if anything
+     */
+    public RangeTask(TaskContext taskContext, Grant grant, Function<Epoch, Optional<RangeState>> frozenCopies, Function<RangeTask, @Nullable Wait> termHolds) {
+        this.termHold = () -> termHolds.apply(this);
         this.frozenCopies = frozenCopies;
         this.taskContext = taskContext;
         this.grant = grant;
@@ -156,7 +163,7 @@ public final class RangeTask implements Participant {
     /** Returns whether it could go on at once. */
     public boolean process(long nowNanos, long deadlineNanos) {
         boolean more = phase == Phase.OPEN && processor().process(deadlineNanos);
-        if (!more || !processor().wasLeftOut()) {
+        if (phase != Phase.OPEN || !processor().wasLeftOut()) {
             turn.onTaken(nowNanos);
         }
         return more;
@@ -192,7 +199,7 @@ public final class RangeTask implements Participant {
         };
     }
 
-    /** What it would wait for, if its term gave it a turn. */
+    /** Empty if it has nothing to do. */
     public Optional<Wait> waitsFor() {
         return phase == Phase.WAITING
                 ? Optional.of(Wait.PREDECESSOR)
@@ -414,16 +421,18 @@ public final class RangeTask implements Participant {
                             start,
                             taskContext.stages().of(range().partition()).stage().partitioner());
         }
+        List<InputQueue> queues = merged == null ? List.of(input) : merged.queues().toList();
         InputProgress progress = taskContext
                 .stages()
                 .joins()
                 .newProgress(
-                        merged == null ? List.of(input) : merged.queues().toList(),
+                        queues,
                         start,
                         taskContext.termContext().ports().witness());
         RangeInput all = merged == null ? input : merged;
         RangeLookups lookups = taskContext.stages().newLookups(start, progress);
-        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
+        InputClock clock = InputTime.newClock(taskContext, queues);
+        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, clock == null ? Frontier.InputTimes.IGNORED : clock, lookups);
         RangeState state = new RangeState(
                 taskContext.migration(),
                 start,
@@ -432,7 +441,7 @@ public final class RangeTask implements Participant {
                 handed,
                 frozenCopies,
                 taskContext.committer()::restateSoon);
-        processor = new RangeProcessor(taskContext, start, new RangePosition(input, all), state, progress, lookups);
+        processor = new RangeProcessor(taskContext, start, new RangePosition(input, all), state, termHold, clock, progress, lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
@@ -444,11 +453,11 @@ public final class RangeTask implements Participant {
         releaseIfSucceeded();
     }
 
-    private void startSources(Checkpoint start, Frontier.Reader marks, @Nullable RangeLookups lookups) {
+    private void startSources(Checkpoint start, Frontier.Reader marks, Frontier.InputTimes inputTimes, @Nullable RangeLookups lookups) {
         JobTopology layout = taskContext.inputs().layout();
         sources = start.sources(layout.locate(range().partition()).index())
                 .map(source -> new SourceReader(
-                        taskContext, start, source, merged == null ? input : merged.queueOf(source), marks, lookups))
+                        taskContext, start, source, merged == null ? input : merged.queueOf(source), marks, inputTimes, lookups))
                 .toList();
         sources.forEach(source -> source.startAt(start));
     }

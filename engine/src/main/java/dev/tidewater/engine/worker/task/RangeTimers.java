@@ -1,5 +1,10 @@
 package dev.tidewater.engine.worker.task;
 
+import java.util.Comparator;
+import dev.tidewater.engine.worker.order.DueTimes;
+import java.util.function.Function;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.worker.timers.TimerFilter;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Slice;
@@ -24,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One epoch's timers: writes their cells, and says which is to fire next.
  *
+ * <p>The timers in processing time lie in one row of cells. If the stage has timers of the job's own, two queues read that row: one has the
+ * prompt timers, and one those that wait for the input. {@link DueTimes} has a limit for each.
+ *
  * <p>A join's stage has only the timers of the join. There the table's progress takes the place of the time of day, and those in event
  * time only hold back the watermark.
  */
@@ -31,13 +39,25 @@ final class RangeTimers implements TimerSchedule {
     private static final byte[] EMPTY = {};
     private static final long NEAR_MILLIS = 5_000;
 
+    /** The order within one queue. */
+    private static final Comparator<KeyedTimer> IN_TURN = Comparator.<KeyedTimer>comparingLong(timer -> timer.timer().atMillis())
+            .thenComparingInt(timer -> KeyGroups.of(Keys.hash(timer.key())))
+            .thenComparing(KeyedTimer::name, CellNames::compare);
+
     private final StateBackend backend;
     private final ChangedCells changes;
     private final TimerQueue eventTime;
-    private final TimerQueue processingTime;
+    private final Function<TimerFilter, TimerQueue> newQueue;
     private final TimeOfDay clock;
     private final @Nullable JoinInput join;
     private final WriteSet writes = new WriteSet();
+
+    private TimerQueue prompt;
+
+    /** Null while every timer is prompt. */
+    private @Nullable TimerQueue afterInput;
+
+    private long dueWhenSetMillis = Long.MIN_VALUE;
 
     /** The last of a row of timers of one grain and domain that have fired, and whose cells are yet to be deleted. */
     private @Nullable KeyedTimer lastFired;
@@ -54,10 +74,20 @@ final class RangeTimers implements TimerSchedule {
         this.backend = backend;
         this.changes = changes;
         this.clock = taskContext.stages().clock();
-        this.eventTime = new TimerQueue(backend, slice, Timer.Domain.EVENT_TIME, clock, taskContext.wake());
-        this.processingTime = new TimerQueue(backend, slice, Timer.Domain.PROCESSING_TIME, clock, taskContext.wake());
+        Runnable wake = taskContext.wake();
+        this.eventTime = new TimerQueue(backend, slice, Timer.Domain.EVENT_TIME, TimerFilter.ALL, clock, wake);
+        this.newQueue = filter -> new TimerQueue(backend, slice, Timer.Domain.PROCESSING_TIME, filter, clock, wake);
+        this.prompt = newQueue.apply(TimerFilter.ALL);
         if (join != null) {
-            join.watchTimers(processingTime::earliestMillis);
+            join.watchTimers(prompt::earliestMillis);
+        }
+    }
+
+    /** From now on the job's own timers wait for the input. It comes between two turns, while no call is under way. */
+    void holdForInput() {
+        if (afterInput == null && join == null) {
+            prompt = newQueue.apply(TimerFilter.PROMPT);
+            afterInput = newQueue.apply(TimerFilter.AFTER_INPUT);
         }
     }
 
@@ -73,12 +103,12 @@ final class RangeTimers implements TimerSchedule {
 
     @Override
     public Optional<Timer> peek() {
-        return processingTime.firstDue(Long.MAX_VALUE - 1).map(KeyedTimer::timer);
+        return prompt.firstDue(Long.MAX_VALUE - 1).map(KeyedTimer::timer);
     }
 
     /** Whatever is held has a timer to release it. Outside a join, any timer in event time is taken for one of those. */
     Holding holding() {
-        TimerQueue releases = join == null ? eventTime : processingTime;
+        TimerQueue releases = join == null ? eventTime : prompt;
         Optional<Timer> first = releases.firstDue(Long.MAX_VALUE - 1).map(KeyedTimer::timer);
         if (first.isEmpty()) {
             return releases.earliestMillis() == Long.MAX_VALUE ? Holding.NONE : Holding.UNKNOWN;
@@ -90,24 +120,53 @@ final class RangeTimers implements TimerSchedule {
     }
 
     @Override
-    public boolean mayBeDue(long watermark, long nowMillis) {
-        return isPending(watermark) || processingTime.earliestMillis() <= nowMillis;
+    public long dueWhenSetMillis() {
+        return dueWhenSetMillis;
     }
 
     @Override
-    public Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
+    public boolean mayBeDue(long watermark, DueTimes times, int eventHash) {
+        return isPending(watermark) || mayBeDueAnywhere(times) || mayBeDueBeside(eventHash, times);
+    }
+
+    @Override
+    public Optional<KeyedTimer> firstDue(long watermark, DueTimes times, int eventHash) {
         Optional<KeyedTimer> due = join == null ? eventTime.firstDue(watermark) : Optional.empty();
         if (due.isPresent()) {
             return due;
         }
         // Asked even while the others are loading, so that a new owner waits for both domains at once.
-        due = processingTime.firstDue(nowMillis);
-        return isPending(watermark) ? Optional.empty() : due;
+        due = firstDueAnywhere(times);
+        if (isPending(watermark)) {
+            return Optional.empty();
+        }
+        return mayBeDueAnywhere(times) || !mayBeDueBeside(eventHash, times)
+                ? due
+                : prompt.firstDueBeside(eventHash, times.nowMillis());
+    }
+
+    @Override
+    public boolean hasOverdue() {
+        if (afterInput == null) {
+            return false;
+        }
+        long nowMillis = clock.nowMillis();
+        return afterInput.earliestMillis() <= nowMillis && afterInput.firstDue(nowMillis).isPresent();
+    }
+
+    /** No timer that waits for the input is before this. */
+    long earliestAfterInput() {
+        return afterInput == null ? Long.MAX_VALUE : afterInput.earliestMillis();
+    }
+
+    /** No timer that goes by the time of day is before this. */
+    long earliestByTimeOfDay() {
+        return join == null ? earliestInProcessingTime() : Long.MAX_VALUE;
     }
 
     /** That of the next timer in event time. One in processing time is shown the watermark, and so wants it fresh when it is near. */
     long awaitedWatermark() {
-        boolean isNear = Math.max(0, processingTime.earliestMillis()) - NEAR_MILLIS <= nowMillis();
+        boolean isNear = Math.max(0, earliestInProcessingTime()) - NEAR_MILLIS <= nowMillis();
         return isNear ? WatermarkRule.NONE : eventTime.earliestMillis();
     }
 
@@ -137,58 +196,84 @@ final class RangeTimers implements TimerSchedule {
         return true;
     }
 
-    /** Whether one of a key's timers may fire before an event that has this watermark and time. */
-    boolean mayHaveDue(KeyHandle key, long watermark, long nowMillis) {
+    /** Whether one of a key's timers may fire before an event of that key which has this watermark and these times. */
+    boolean mayHaveDue(KeyHandle key, long watermark, DueTimes times) {
         return mayHaveEventTimeDue(key, watermark)
-                || (processingTime.earliestMillis() <= nowMillis
-                        && processingTime.mayHaveBefore(
-                                key, KeyedTimer.boundAfter(Timer.Domain.PROCESSING_TIME, nowMillis)));
+                || mayHaveUpTo(prompt, key, times.nowMillis())
+                || (afterInput != null && mayHaveUpTo(afterInput, key, times.inputMillis()));
     }
 
-    /** Whether a timer is sure to be the next thing that runs on its key. One in processing time must be due. */
-    boolean isNextOf(KeyHandle key, KeyedTimer timer, long watermark) {
-        Timer.Domain domain = timer.timer().domain();
-        boolean itsDomainIsNext = domain == Timer.Domain.EVENT_TIME
-                ? timer.timer().atMillis() <= watermark
-                : !mayHaveEventTimeDue(key, watermark);
-        return itsDomainIsNext && !agendaOf(domain).mayHaveBefore(key, timer.name());
+    /** Whether a timer is sure to be the next thing that runs on its key. */
+    boolean isNextInEventTime(KeyHandle key, KeyedTimer timer, long watermark) {
+        return timer.timer().atMillis() <= watermark && !eventTime.mayHaveBefore(key, timer.name());
+    }
+
+    /** The same for one in processing time, which must be due by these times. */
+    boolean isNextInProcessingTime(KeyHandle key, KeyedTimer timer, long watermark, DueTimes times) {
+        byte[] released = KeyedTimer.boundAfter(Timer.Domain.PROCESSING_TIME, times.inputMillis());
+        return !mayHaveEventTimeDue(key, watermark)
+                && !prompt.mayHaveBefore(key, timer.name())
+                && !(afterInput != null && afterInput.mayHaveBefore(key, CellNames.earlier(timer.name(), released)));
     }
 
     /** See {@link TimerQueue#lookAhead}. */
-    void lookAhead(Timer.Domain domain, long limitMillis, Predicate<KeyedTimer> taker) {
-        TimerQueue agenda = agendaOf(domain);
-        if (agenda.earliestMillis() <= limitMillis) {
-            agenda.lookAhead(limitMillis, taker);
-        }
+    void lookAheadInEventTime(long watermark, Predicate<KeyedTimer> taker) {
+        lookAhead(eventTime, watermark, taker);
     }
 
-    /** @param nowMillis timers up to this may be under way already, and none can be held before those */
-    void write(KeyHandle key, TimerChanges ofOneCall, long nowMillis) {
+    /** The same for those in processing time that go before the next event, whatever its key. */
+    void lookAhead(DueTimes times, Predicate<KeyedTimer> taker) {
+        if (afterInput != null) {
+            lookAhead(afterInput, times.inputMillis(), taker);
+        }
+        lookAhead(prompt, times.readMillis(), taker);
+    }
+
+    /** @param fixed timers up to these may be under way already, and none can be held before those */
+    void write(KeyHandle key, TimerChanges ofOneCall, @Nullable DueTimes fixed) {
         if (!ofOneCall.isEmpty()) {
-            ofOneCall.forEach((timer, set) ->
-                    write(key, timer, set, timer.atMillis() > nowMillis ? ofOneCall.holdOf(timer) : Optional.empty()));
+            long fixedMillis = fixed == null ? Long.MIN_VALUE : fixed.nowMillis();
+            ofOneCall.forEach((timer, set) -> write(key, timer, set, set ? valueOf(timer, ofOneCall, fixedMillis) : Optional.empty()));
         }
     }
 
-    /** Takes the timer that was first off the agenda. {@link #deleteFired} must follow before the next commit is sealed. */
+    private Optional<TimerHold> valueOf(Timer timer, TimerChanges ofOneCall, long fixedMillis) {
+        Optional<TimerHold> hold = timer.atMillis() > fixedMillis ? ofOneCall.holdOf(timer) : Optional.empty();
+        if (hold.isPresent() || !ofOneCall.wasDueWhenSet(timer)) {
+            return hold;
+        }
+        dueWhenSetMillis = Math.max(dueWhenSetMillis, timer.atMillis());
+        return afterInput == null ? Optional.empty() : TimerHold.DUE_WHEN_SET;
+    }
+
+    /** Takes the timer that was first in its queue off the agenda. {@link #endTurn} must follow before the next commit is sealed. */
     void onFired(KeyHandle key, KeyedTimer timer) {
         int grain = KeyGroups.of(key.hash());
         Timer.Domain domain = timer.timer().domain();
+        onRemoved(domain, grain, timer.name());
+        if (domain == Timer.Domain.PROCESSING_TIME && hasPassedAnother(grain, timer.name())) {
+            write(key, timer.timer(), false, Optional.empty());
+            return;
+        }
         if (lastFired != null
                 && (grain != lastFiredGrain || domain != lastFired.timer().domain())) {
             deleteFired();
         }
         lastFired = timer;
         lastFiredGrain = grain;
-        agendaOf(domain).onRemoved(grain, timer.name());
         if (timer.name().length > CellNames.USUAL_BYTES) {
             // The queue keeps only a prefix of a long bound, and could read this cell again.
             deleteFired();
         }
     }
 
+    void endTurn() {
+        deleteFired();
+        dueWhenSetMillis = Long.MIN_VALUE;
+    }
+
     /** One range deletion serves for a whole row of timers, and spares each new owner reading past all that ever fired. */
-    void deleteFired() {
+    private void deleteFired() {
         if (lastFired != null) {
             writes.clear();
             writes.deleteRange(KeyedTimer.boundBefore(lastFired.timer().domain()), CellNames.after(lastFired.name()));
@@ -211,21 +296,71 @@ final class RangeTimers implements TimerSchedule {
         writes.clear();
         writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
         addWrites(grain);
-        TimerQueue agenda = agendaOf(timer.domain());
-        if (set) {
-            agenda.onSet(grain, name, hold);
+        if (!set) {
+            onRemoved(timer.domain(), grain, name);
+        } else if (timer.domain() == Timer.Domain.EVENT_TIME) {
+            eventTime.onSet(grain, name, hold);
         } else {
-            agenda.onRemoved(grain, name);
+            prompt.onSet(grain, name, hold);
+            if (afterInput != null) {
+                afterInput.onSet(grain, name, hold);
+            }
+        }
+    }
+
+    private void onRemoved(Timer.Domain domain, int grain, byte[] name) {
+        (domain == Timer.Domain.EVENT_TIME ? eventTime : prompt).onRemoved(grain, name);
+        if (domain == Timer.Domain.PROCESSING_TIME && afterInput != null) {
+            afterInput.onRemoved(grain, name);
+        }
+    }
+
+    /** Whether the other queue may have an earlier timer, which a deletion of the whole row would take too. */
+    private boolean hasPassedAnother(int grain, byte[] name) {
+        return afterInput != null && (afterInput.mayHaveBefore(grain, name) || prompt.mayHaveBefore(grain, name));
+    }
+
+    private boolean mayBeDueAnywhere(DueTimes times) {
+        return prompt.earliestMillis() <= times.readMillis() || earliestAfterInput() <= times.inputMillis();
+    }
+
+    private boolean mayBeDueBeside(int eventHash, DueTimes times) {
+        return eventHash != NO_EVENT
+                && prompt.earliestMillis() <= times.nowMillis()
+                && prompt.earliestMillisBeside(eventHash) <= times.nowMillis();
+    }
+
+    /** The earlier of the two queues' first timers. Empty while either is loading one that may be due. */
+    private Optional<KeyedTimer> firstDueAnywhere(DueTimes times) {
+        Optional<KeyedTimer> first = prompt.firstDue(times.readMillis());
+        Optional<KeyedTimer> other = afterInput == null ? Optional.empty() : afterInput.firstDue(times.inputMillis());
+        if (first.isEmpty()) {
+            return prompt.earliestMillis() <= times.readMillis() ? first : other;
+        }
+        if (other.isEmpty()) {
+            return earliestAfterInput() <= times.inputMillis() ? other : first;
+        }
+        return IN_TURN.compare(first.get(), other.get()) < 0 ? first : other;
+    }
+
+    private long earliestInProcessingTime() {
+        return Math.min(prompt.earliestMillis(), earliestAfterInput());
+    }
+
+    private static boolean mayHaveUpTo(TimerQueue queue, KeyHandle key, long millis) {
+        return queue.earliestMillis() <= millis
+                && queue.mayHaveBefore(key, KeyedTimer.boundAfter(Timer.Domain.PROCESSING_TIME, millis));
+    }
+
+    private static void lookAhead(TimerQueue queue, long limitMillis, Predicate<KeyedTimer> taker) {
+        if (queue.earliestMillis() <= limitMillis) {
+            queue.lookAhead(limitMillis, taker);
         }
     }
 
     private boolean mayHaveEventTimeDue(KeyHandle key, long watermark) {
         return isPending(watermark)
                 && eventTime.mayHaveBefore(key, KeyedTimer.boundAfter(Timer.Domain.EVENT_TIME, watermark));
-    }
-
-    private TimerQueue agendaOf(Timer.Domain domain) {
-        return domain == Timer.Domain.EVENT_TIME ? eventTime : processingTime;
     }
 
     private boolean isPending(long watermark) {

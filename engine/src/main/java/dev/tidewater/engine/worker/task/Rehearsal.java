@@ -71,7 +71,7 @@ final class Rehearsal {
         return last == pending.earlier
                 && version == pending.key.version
                 && firstEventTimerMillis > pending.watermark.atMost()
-                && firstProcessingTimerMillis > ((OfEvent) pending.work).nowMillis()
+                && firstProcessingTimerMillis > ((OfEvent) pending.work).times().nowMillis()
                 && callsWithoutMiss < MAX_CALLS_WITHOUT_MISS
                 && writes.bytes() < MAX_WRITE_BYTES;
     }

@@ -39,6 +39,7 @@ final class SourceReader implements TimeLeaps.Surroundings {
     private final InputQueue queue;
     private final PartitionHistory history;
     private final Frontier.Reader marks;
+    private final Frontier.InputTimes inputTimes;
     private final SchemaGate schemas;
     private final @Nullable DryCallGate broadcasts;
     private final @Nullable RangeLookups lookups;
@@ -53,6 +54,7 @@ final class SourceReader implements TimeLeaps.Surroundings {
             Source source,
             InputQueue queue,
             Frontier.Reader marks,
+            Frontier.InputTimes inputTimes,
             @Nullable RangeLookups lookups) {
         this.lookups = lookups;
         this.context = context;
@@ -62,6 +64,7 @@ final class SourceReader implements TimeLeaps.Surroundings {
         this.queue = queue;
         this.history = context.inputs().layout().historyOf(epoch, start.range());
         this.marks = marks;
+        this.inputTimes = inputTimes;
         this.schemas = new SchemaGate(context, partition);
         this.broadcasts = context.stages()
                 .broadcasts()
@@ -89,7 +92,7 @@ final class SourceReader implements TimeLeaps.Surroundings {
                         this::watched,
                         this,
                         usedTimes,
-                        marks,
+                        marks, inputTimes,
                         lookups);
         rule.ifPresent(
                 it -> it.awaitSendersFor(context.termContext().ports().log().reconnectTime()));

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.order.InputClocks;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
@@ -23,6 +24,7 @@ public record TaskContext(
         ServiceRequests services,
         LatencyLog latencyLog,
         InputFetcher inputs,
+        InputClocks inputClocks,
         CommitDraft draft,
         Committer committer,
         Skips skips,

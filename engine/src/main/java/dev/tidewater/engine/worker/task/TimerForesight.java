@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
@@ -28,7 +29,7 @@ final class TimerForesight {
     private final RangeTimers timers;
     private final RangeKeys keys;
     private Watermark horizon = Watermark.NONE;
-    private long horizonNowMillis;
+    private DueTimes horizonTimes = DueTimes.NONE;
     /** Timers that wait only for pages have less to gain than this costs. */
     private boolean timersAsk;
 
@@ -44,7 +45,7 @@ final class TimerForesight {
     /** @param watermark the range's, which a key that is ahead in a joined range does not go by */
     void onEventFound(PendingCall event, Watermark watermark) {
         horizon = watermark;
-        horizonNowMillis = ((OfEvent) event.work).nowMillis();
+        horizonTimes = ((OfEvent) event.work).times();
     }
 
     void forgetEvents() {
@@ -93,7 +94,7 @@ final class TimerForesight {
                 && millis > keys.leastWatermarkOf(key.cached)
                 && horizon.hasReached(millis)
                 && (nextEvent == null || nextEvent.watermark.hasReached(millis))
-                && !timers.mayHaveDue(key.cached, millis - 1, horizonNowMillis)
-                && timers.isNextOf(key.cached, timer, millis);
+                && !timers.mayHaveDue(key.cached, millis - 1, horizonTimes)
+                && timers.isNextInEventTime(key.cached, timer, millis);
     }
 }

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 /**
  * The first few timers of one grain and domain, copied from its cells.
  *
- * <p>{@code near} holds exactly the timers whose names are before {@code horizon}. Of the rest it knows nothing.
+ * <p>{@code near} holds exactly the timers of its {@link TimerFilter} whose names are before {@code horizon}. Of the rest it knows nothing.
  *
  * <p>A name holds its timer's key, and a worker has thousands of grains. So a timer that is too large to be near stays beyond the
  * horizon, which then tells its time, until it is {@linkplain #admitLarge admitted} as the next of its whole range. Until then no
@@ -39,6 +39,8 @@ final class KeyGroupTimers {
     /** A new owner waits for the first load of every grain, and a small cache drops what is not needed soon. */
     private static final int MIN_LOAD_BYTES = 2 << 10;
 
+    private static final int MAX_PASSING_BYTES = 64 << 10;
+
     /** Loads grow while a look ahead is running through the grain. */
     private static final int LOAD_BYTES_PER_SHOWN = 64;
 
@@ -46,6 +48,7 @@ final class KeyGroupTimers {
     private static final long HOLD_RECHECK_MILLIS = 1_000;
 
     private final StateBackend backend;
+    private final TimerFilter filter;
     private final byte[] key;
     private final byte[] end;
     private final List<byte[]> near = new ArrayList<>();
@@ -64,13 +67,20 @@ final class KeyGroupTimers {
 
     private long unshownBytes;
 
+    /** Whether the last cell that it read was not one of its own. */
+    private boolean isPassing;
+
+    /** How much of other timers its present search has passed. Reads grow with it. */
+    private int passedBytes;
+
     /** The name at the horizon is at least this long, if it was dropped or left out for its size; or else 0. */
     private int droppedBytes;
 
     /** Up to this time, the first timer that is not shown may be of any size. */
     private OptionalLong admittedMillis = OptionalLong.empty();
 
-    KeyGroupTimers(StateBackend backend, int grain, Timer.Domain domain) {
+    KeyGroupTimers(StateBackend backend, int grain, Timer.Domain domain, TimerFilter filter) {
+        this.filter = filter;
         this.backend = backend;
         this.key = KeyGroups.keyOf(grain);
         this.horizon = KeyedTimer.boundBefore(domain);
@@ -137,7 +147,12 @@ final class KeyGroupTimers {
     }
 
     /** Returns whether that changes what it knows. */
-    boolean onSet(byte[] name, Optional<TimerHold> hold) {
+    boolean onSet(byte[] name, Optional<TimerHold> value) {
+        if (!filter.takes(name, value)) {
+            // It may have been set before, with another value.
+            return onRemoved(name);
+        }
+        Optional<TimerHold> hold = holdOf(value);
         if (CellNames.compare(name, horizon) >= 0) {
             return false;
         }
@@ -169,21 +184,32 @@ final class KeyGroupTimers {
         return found >= 0;
     }
 
-    /** Moves the horizon on until it has passed so many timers that are not shown yet. Returns false if that needs a {@link #load}. */
-    boolean readOn(int timers) {
-        while (unshownCount() < timers && unshownBytes + droppedBytes <= MAX_NEAR_BYTES && !isAtEnd()) {
+    /**
+     * Moves the horizon on until it has passed so many timers that are not shown yet. Returns false if that needs a {@link #load}.
+     *
+     * @param limitMillis it does not search through other timers beyond this time, since there may be no more of its own
+     */
+    boolean readOn(int timers, long limitMillis) {
+        while (unshownCount() < timers && unshownBytes + droppedBytes <= MAX_NEAR_BYTES && !isAtEnd()
+                && (!isPassing || KeyedTimer.timeOf(horizon) <= limitMillis)) {
             KeyHandle cached = backend.open(key);
-            PageQuery query = queryOf(READ_BYTES);
+            PageQuery query = queryOf(READ_BYTES + passedBytes);
             if (!backend.knows(cached, Loaded.NONE, query)) {
                 return false;
             }
             backend.answer(cached, Loaded.NONE, query, 0).forEach(this::take);
         }
+        passedBytes = 0;
         return true;
     }
 
     boolean isLoading() {
         return loading;
+    }
+
+    /** False only if it is known to have no timer whose name is before a bound. */
+    boolean mayHaveBefore(byte[] bound) {
+        return knowsFirst() ? CellNames.compare(first(), bound) < 0 : !isAtEnd() && CellNames.compare(horizon, bound) < 0;
     }
 
     /** Whether a key may have a timer whose name is before a bound. */
@@ -216,7 +242,7 @@ final class KeyGroupTimers {
 
     void load(Runnable onLoaded) {
         loading = true;
-        int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN;
+        int bytes = MIN_LOAD_BYTES + shown * LOAD_BYTES_PER_SHOWN + passedBytes;
         backend.load(backend.open(key), queryOf(bytes), () -> {
             loading = false;
             onLoaded.run();
@@ -233,17 +259,22 @@ final class KeyGroupTimers {
             return;
         }
         CellReader cells = new CellReader().reset(page.cells());
+        byte[] last = null;
         while (cells.next()) {
-            near.add(cells.copyName());
-            unshownBytes += cells.nameLength();
-            TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength())
-                    .ifPresent(hold -> holds.put(near.getLast(), hold));
+            last = cells.copyName();
+            Optional<TimerHold> value = TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength());
+            isPassing = !filter.takes(last, value);
+ if (isPassing) { passedBytes = Math.min(passedBytes + last.length, MAX_PASSING_BYTES); } else {
+                near.add(last);
+                unshownBytes += last.length;
+                holdOf(value).ifPresent(hold -> holds.put(near.getLast(), hold));
+            }
         }
         horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
         droppedBytes = horizon.length > MAX_NEAR_BYTES && !awaitsTheAdmitted() ? horizon.length : 0;
         // After an empty page, a shorter horizon would lead to that page again.
-        if (page.cells().length > 0) {
-            shortenHorizon();
+        if (last != null) {
+            horizon = CellNames.separator(last, horizon);
         }
         trim();
     }
@@ -256,6 +287,10 @@ final class KeyGroupTimers {
             unshownBytes -= horizon.length;
             shortenHorizon();
         }
+    }
+
+    private static Optional<TimerHold> holdOf(Optional<TimerHold> value) {
+        return value.equals(TimerHold.DUE_WHEN_SET) ? Optional.empty() : value;
     }
 
     private boolean holdsOnlyTheAdmitted() {

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * One range's timers of one domain, earliest first. It must hear of every change to their cells.
+ * One range's timers of one domain, or those of them that a {@link TimerFilter} takes, earliest first. It must hear of every change to their cells.
  *
  * <p>Timers of the same time go grain by grain. When a window closes, neighbours in that order then have their state in the same
  * blocks of a run, and their own cells side by side.
@@ -34,14 +34,14 @@ public final class TimerQueue {
     private int first;
 
     /** @param wake runs when timers that were not in memory have come */
-    public TimerQueue(StateBackend backend, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
+    public TimerQueue(StateBackend backend, Slice slice, Timer.Domain domain, TimerFilter filter, TimeOfDay clock, Runnable wake) {
         if (KeyGroups.nearestBound(slice.from()) != slice.from()
                 || KeyGroups.nearestBound(slice.until()) != slice.until()) {
             throw new IllegalStateException("a range with timers has the slice " + slice + ", which cuts a grain");
         }
         this.firstGrain = KeyGroups.of(slice.from());
         this.grains = IntStream.range(firstGrain, KeyGroups.of(slice.until()))
-                .mapToObj(grain -> new KeyGroupTimers(backend, grain, domain))
+                .mapToObj(grain -> new KeyGroupTimers(backend, grain, domain, filter))
                 .toArray(KeyGroupTimers[]::new);
         this.clock = clock;
         this.wake = wake;
@@ -60,24 +60,62 @@ public final class TimerQueue {
      * timers are being loaded.
      */
     public Optional<KeyedTimer> firstDue(long limitMillis) {
-        while (true) {
-            if (earliestMillis() <= limitMillis && !grains[first].knowsFirst()) {
+        while (earliestMillis() <= limitMillis) {
+            if (!grains[first].knowsFirst()) {
                 readOnIfDue(limitMillis);
             }
-            if (earliestMillis() > limitMillis) {
-                return Optional.empty();
+            if (earliestMillis() > limitMillis || isLoading(first)) {
+                break;
             }
-            if (!grains[first].knowsFirst()) {
-                if (grains[first].admitLarge()) {
-                    continue;
-                }
-                return Optional.empty();
-            }
-            if (!grains[first].checkHold(limitMillis, clock)) {
+            if (isReady(first, limitMillis)) {
                 return Optional.of(KeyedTimer.named(grains[first].first()));
             }
-            reorder(first);
         }
+        return Optional.empty();
+    }
+
+    /** As {@link #earliestMillis}, for the grain of a key's hash. */
+    public long earliestMillisBeside(int hash) {
+        return earliestMillis[KeyGroups.of(hash) - firstGrain];
+    }
+
+    /** As {@link #firstDue}, for the grain of a key's hash. */
+    public Optional<KeyedTimer> firstDueBeside(int hash, long limitMillis) {
+        int index = KeyGroups.of(hash) - firstGrain;
+        while (earliestMillis[index] <= limitMillis) {
+            if (!grains[index].knowsFirst()) {
+                readOn(index, limitMillis);
+            }
+            if (earliestMillis[index] > limitMillis || isLoading(index)) {
+                break;
+            }
+            if (isReady(index, limitMillis)) {
+                return Optional.of(KeyedTimer.named(grains[index].first()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** For a grain that has been read on. If a large timer is in its way, that is admitted, and it can be read on again. */
+    private boolean isLoading(int index) {
+        return !grains[index].knowsFirst() && !grains[index].admitLarge();
+    }
+
+    /** Whether a grain's first timer, which is due by its time, is known and has no hold. */
+    private boolean isReady(int index, long limitMillis) {
+        if (!grains[index].knowsFirst()) {
+            return false;
+        }
+        boolean hadHold = grains[index].checkHold(limitMillis, clock);
+        if (hadHold) {
+            reorder(index);
+        }
+        return !hadHold;
+    }
+
+    /** Whether a grain may have a timer whose name is before a bound. False only if that is known without a load. */
+    public boolean mayHaveBefore(int grain, byte[] bound) {
+        return grains[grain - firstGrain].mayHaveBefore(bound);
     }
 
     public void onSet(int grain, byte[] name, Optional<TimerHold> hold) {
@@ -111,7 +149,7 @@ public final class TimerQueue {
             long millis = unshownMillis[next];
             if (grain.unshownCount() == 0) {
                 grain.admitLarge();
-                readOn(next);
+                readOn(next, limitMillis);
                 if (grain.unshownCount() == 0 && unshownMillis[next] == millis) {
                     return;
                 }
@@ -129,20 +167,20 @@ public final class TimerQueue {
     private void readOnIfDue(long limitMillis) {
         for (int index = 0; index < grains.length; index++) {
             if (unshownMillis[index] <= limitMillis) {
-                readOn(index);
+                readOn(index, limitMillis);
             }
         }
     }
 
-    private void readOn(int index) {
+    private void readOn(int index, long limitMillis) {
         KeyGroupTimers grain = grains[index];
         if (grain.unshownCount() >= TIMERS_AHEAD) {
             return;
         }
-        if (!grain.readOn(TIMERS_AHEAD) && !grain.isLoading()) {
+        if (!grain.readOn(TIMERS_AHEAD, limitMillis) && !grain.isLoading()) {
             grain.load(() -> {
                 // At once, since a small cache might drop the pages before the range's next turn.
-                readOn(index);
+                readOn(index, limitMillis);
                 wake.run();
             });
         }

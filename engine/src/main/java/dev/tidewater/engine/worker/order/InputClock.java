@@ -1,0 +1,172 @@
+package dev.tidewater.engine.worker.order;
+
+import java.time.Duration;
+import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.function.IntFunction;
+import java.util.List;
+import dev.tidewater.engine.time.LowestMark;
+import java.util.Optional;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.time.RangeWatermark;
+import dev.tidewater.engine.worker.join.SteppedTime;
+import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.protocol.Wait;
+
+/**
+ * The time of day up to which one range has processed the job's input. A job's timer in processing time fires when this clock passes it.
+ *
+ * <p>The clock moves in steps, each of which is an offset and a time. A range that reads one of the job's inputs gets a step by asking where
+ * its partition ends. A later stage gets one from the marks of the stages before it. No record's timestamp is used, and nothing is
+ * stored: a new owner asks again.
+ *
+ * <p>For example, a worker comes back at 12:00:25 and finds a timer that fell due at 12:00:15. It asks, and the partition ends at offset 900.
+ * The events before 900 run first, and may cancel the timer. The timer goes before the event at 900.
+ *
+ * <p>A source that cannot be read holds the clock for {@link #PATIENCE}, and no longer.
+ */
+public final class InputClock implements Frontier.InputTimes {
+    public static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    /** How a range finds the ends of its sources. */
+    public sealed interface Ends {
+        /** @param partitions gives the partition that an id stands for */
+        record OfInput(StableEnds kafka, IntFunction<Partition> partitions) implements Ends {}
+
+        /**
+         * @param senders the partitions of the stages that write its topic, as the job numbers them
+         * @param wish asks every term for new marks
+         */
+        record OfSenders(List<Integer> senders, Runnable wish) implements Ends {}
+    }
+
+    private static final class Source {
+        final InputQueue queue;
+        final SteppedTime steps = new SteppedTime();
+        long awaitedOffset = Long.MIN_VALUE;
+        boolean isAsking;
+        boolean hasFailed;
+
+        /** Since the last tick. */
+        boolean wasAnswered;
+
+        long lastReadOffset;
+        long unreadableNanos;
+
+        Source(InputQueue queue) {
+            this.queue = queue;
+        }
+    }
+
+    private final List<Source> sources;
+    private final Ends ends;
+    private final LowestMark marks;
+    private final TimeOfDay clock;
+    private final Runnable wake;
+
+    /** @param queues the range's sources, with its own partition first */
+    public InputClock(List<InputQueue> queues, Ends ends, TimeOfDay clock, Runnable wake) {
+        this.sources = queues.stream().map(Source::new).toList();
+        this.ends = ends;
+        this.marks = new LowestMark(ends instanceof Ends.OfSenders internal ? internal.senders() : List.of());
+        this.clock = clock;
+        this.wake = wake;
+    }
+
+    /** At the head of the input. */
+    public long millis() {
+        long lowest = Long.MAX_VALUE;
+        for (int i = 0; i < sources.size(); i++) {
+            Source source = sources.get(i);
+            lowest = Math.min(lowest, source.steps.advanceTo(source.queue.position()));
+        }
+        return lowest;
+    }
+
+    /** Before a record that has been read. Its other sources count as they are now. */
+    long millisAt(int partition, long offset) {
+        long lowest = Long.MAX_VALUE;
+        for (int i = 0; i < sources.size(); i++) {
+            Source source = sources.get(i);
+            long reached = source.steps.advanceTo(source.queue.position());
+            boolean isOwn = source.queue.range().partition() == partition;
+            lowest = Math.min(lowest, isOwn ? source.steps.at(offset) : reached);
+        }
+        return lowest;
+    }
+
+    /** Whether it depends on earlier stages. */
+    public boolean followsSenders() {
+        return ends instanceof Ends.OfSenders;
+    }
+
+    /** Says that a timer of this range waits for the clock to pass the present. */
+    public void onTimerDue() {
+        if (ends instanceof Ends.OfSenders internal) {
+            internal.wish().run();
+        }
+        advance();
+    }
+
+    /** Does this range's own part in having the clock pass the present. */
+    public void advance() {
+        for (Source source : sources) {
+            if (source.unreadableNanos >= PATIENCE.toNanos()) {
+                source.steps.add(source.queue.readOffset(), clock.nowMillis());
+            }
+            ask(source);
+        }
+    }
+
+    @Override
+    public void onMarks(long offset, List<RangeWatermark> times) {
+        long before = marks.lowest();
+        // A sender whose clock is ahead must not answer for times that have yet to come.
+        long nowMillis = clock.nowMillis();
+        times.forEach(mark -> marks.raise(new RangeWatermark(mark.range(), Math.min(mark.watermark(), nowMillis))));
+        if (marks.lowest() > before) {
+            sources.getFirst().steps.add(offset + 1, marks.lowest());
+        }
+    }
+
+    /** Trouble is counted in ticks, so that a pause of this worker is not taken for an outage of Kafka. */
+    public void tick(Duration interval, long nowNanos) {
+        for (Source source : sources) {
+            source.unreadableNanos = isUnreadable(source, nowNanos) ? source.unreadableNanos + interval.toNanos() : 0;
+            source.lastReadOffset = source.queue.readOffset();
+            source.wasAnswered = false;
+            if (source.hasFailed) {
+                ask(source);
+            }
+        }
+    }
+
+    private static boolean isUnreadable(Source source, long nowNanos) {
+        InputQueue queue = source.queue;
+        if ((source.isAsking || source.hasFailed) && !source.wasAnswered) {
+            return true;
+        }
+        return queue.isEmpty()
+                && queue.readOffset() == source.lastReadOffset
+                && (queue.readOffset() < source.awaitedOffset
+                        || queue.unreadNanos(nowNanos) > 0
+                        || queue.waitsFor().equals(Optional.of(Wait.INPUT)));
+    }
+
+    private void ask(Source source) {
+        if (source.isAsking || !(ends instanceof Ends.OfInput(StableEnds kafka, IntFunction<Partition> partitions))) {
+            return;
+        }
+        source.isAsking = true;
+        kafka.ask(partitions.apply(source.queue.range().partition()), source.queue.partitionCheck()::whenNotGrown, found -> {
+            source.isAsking = false;
+            source.hasFailed = found.isEmpty();
+            found.ifPresent(end -> {
+                source.wasAnswered = true;
+                source.awaitedOffset = end.offset();
+                source.steps.add(end.offset(), end.millis());
+                wake.run();
+            });
+        });
+    }
+}

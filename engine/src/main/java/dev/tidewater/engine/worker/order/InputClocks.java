@@ -1,0 +1,71 @@
+package dev.tidewater.engine.worker.order;
+
+import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureGate;
+import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.function.IntFunction;
+import dev.tidewater.api.Job;
+import dev.tidewater.engine.protocol.JobTopology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.worker.join.StagesOnTheWay;
+import dev.tidewater.engine.time.TimeOfDay;
+
+/** Says which of a job's stages have an {@link InputClock}, and makes those of one term's ranges. Stages are numbered as in the job. */
+public final class InputClocks {
+    private final Job job;
+    private final JobTopology layout;
+    private final FeatureGate features;
+    private final StableEnds kafka;
+    private final TimeOfDay clock;
+
+    /** Those with timers of the job's own, and those that send to them directly or through others. */
+    private final StagesOnTheWay involved;
+
+    private final boolean hasMarks;
+
+    public InputClocks(Job job, JobTopology layout, FeatureGate features, StableEnds kafka, TimeOfDay clock) {
+        this.job = job;
+        this.layout = layout;
+        this.features = features;
+        this.kafka = kafka;
+        this.clock = clock;
+        this.involved = new StagesOnTheWay(job, Stage::hasJobsTimers);
+        this.hasMarks = involved.stream().anyMatch(this::readsMarks);
+    }
+
+    /** Until then every timer is prompt. */
+    public boolean areInUse() {
+        return features.has(Feature.TIMERS_AFTER_INPUT);
+    }
+
+    /** Whether any stage tells later ones of its clock. */
+    public boolean areSent() {
+        return hasMarks && areInUse();
+    }
+
+    /** Whether a stage's topic carries the clocks of its senders. */
+    public boolean readsMarks(int stage) {
+        return involved.include(stage) && job.stages().get(stage).isInternal();
+    }
+
+    /** Whether a stage tells a later one of its clock. */
+    public boolean sendsMarks(Stage<?, ?> stage) {
+        return involved.stream().anyMatch(later -> job.sendersTo(job.stages().get(later)).contains(stage));
+    }
+
+    /**
+     * Null if no timer depends on the range.
+     *
+     * @param queues its sources, with its own partition first
+     */
+    public @Nullable InputClock newClock(List<InputQueue> queues, InputClock.Ends.OfSenders senders, IntFunction<Partition> partitions, Runnable wake) {
+        int stage = layout.stageOf(queues.getFirst().range().partition());
+        if (!involved.include(stage)) {
+            return null;
+        }
+        return new InputClock(queues, readsMarks(stage) ? senders : new InputClock.Ends.OfInput(kafka, partitions), clock, wake);
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tidewater.engine.worker.task;
+
+import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import dev.tidewater.engine.worker.order.InputClock;
+import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.List;
+import dev.tidewater.engine.port.Loop;
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.engine.worker.order.PassedTime;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.order.StartedCalls;
+import dev.tidewater.engine.time.WatermarkRule;
+
+/** Keeps one range's {@link InputClock} moving while a timer waits for it, here or in a later stage. It does nothing if none can. */
+public final class InputTime {
+    private final TaskContext taskContext;
+    private final Loop loop;
+    private final @Nullable InputClock clock;
+    private final StartedCalls calls;
+    private final BooleanSupplier hasNoCalls;
+    private final @Nullable RangeTimers timers;
+    private final boolean hasJobsTimers;
+
+    /** Null unless it sends marks. */
+    private final @Nullable PassedTime passed;
+
+    private boolean hasOverdueTimer;
+
+    InputTime(
+            TaskContext taskContext,
+            Stage<?, ?> stage,
+            @Nullable InputClock clock,
+            @Nullable InputProgress progress,
+            @Nullable RangeTimers timers,
+            CallWindow window) {
+        this.taskContext = taskContext;
+        this.loop = taskContext.termContext().ports().loop();
+        this.clock = clock;
+        this.calls = window;
+        this.hasNoCalls = window::isEmpty;
+        this.timers = timers;
+        this.hasJobsTimers = stage.hasJobsTimers();
+        Stages stages = taskContext.stages();
+        this.passed = clock != null && taskContext.inputClocks().sendsMarks(stage)
+                ? new PassedTime(clock, stages.clock(), stages.joins().clock(), stage.isInternal() ? progress : null)
+                : null;
+    }
+
+    /** Null if no timer depends on the range. */
+    static @Nullable InputClock newClock(TaskContext taskContext, List<InputQueue> queues) {
+        Stages stages = taskContext.stages();
+        Stage<?, ?> stage = stages.of(queues.getFirst().range().partition()).stage();
+        return taskContext
+                .inputClocks()
+                .newClock(
+                        queues,
+                        new InputClock.Ends.OfSenders(stages.sendersTo(stage).boxed().toList(), stages.joins()::wantProgress),
+                        partition -> taskContext.inputs().layout().source(partition),
+                        taskContext.wake());
+    }
+
+    /** Says that some later stage wants new marks. */
+    public void onMarksWanted() {
+        if (clock != null && passed != null) {
+            clock.advance();
+        }
+    }
+
+    /** The time of day up to which it has emitted all that follows from the job's input. */
+    public long nextMark() {
+        if (passed == null || !taskContext.inputClocks().areInUse()) {
+            return WatermarkRule.NONE;
+        }
+        // A join's timers in event time stand for the records that it holds.
+        if (timers == null || timers.followsTable()) {
+            return passed.millis(0, 0, Long.MAX_VALUE);
+        }
+        long watermark = calls.watermark();
+        return passed.millis(watermark, timers.firedThrough(watermark), timers.earliestByTimeOfDay());
+    }
+
+    /** Whether a timer was overdue at its last turn, and waits for marks. */
+    boolean awaitsSenders() {
+        return hasOverdueTimer && clock != null && clock.followsSenders();
+    }
+
+    /** The feature level can rise at any time. */
+    void beginTurn() {
+        if (timers != null && hasJobsTimers && taskContext.inputClocks().areInUse() && hasNoCalls.getAsBoolean()) {
+            timers.holdForInput();
+        }
+    }
+
+    void endTurn() {
+        hasOverdueTimer = timers != null && timers.hasOverdue();
+        if (hasOverdueTimer && clock != null) {
+            clock.onTimerDue();
+        }
+    }
+
+    void tick() {
+        if (clock == null) {
+            return;
+        }
+        Duration interval = taskContext.termContext().settings().tickInterval();
+        clock.tick(interval, loop.nanos());
+        if (passed != null) {
+            passed.tick(interval);
+        }
+        wakeWhenDueWithin(interval);
+    }
+
+    /** Events that arrive before the end is asked for go before the timer, so that must not wait for the next tick. */
+    private void wakeWhenDueWithin(Duration interval) {
+        long nowMillis = taskContext.stages().clock().nowMillis();
+        long dueMillis = timers == null ? Long.MAX_VALUE : timers.earliestAfterInput();
+        if (dueMillis > nowMillis && dueMillis <= nowMillis + interval.toMillis()) {
+            loop.schedule(Duration.ofMillis(dueMillis - nowMillis), taskContext.wake());
+        }
+    }
+}
