@@ -428,7 +428,7 @@ public final class RangeTask implements Participant {
                 .newProgress(
                         queues,
                         start,
-                        taskContext.termContext().ports().witness());
+                        taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
         RangeLookups lookups = taskContext.stages().newLookups(start, progress);
         InputClock clock = InputTime.newClock(taskContext, queues);
