@@ -3,8 +3,17 @@ package dev.tidewater.api;
 /**
  * The clocks, and the timers of the key in hand. Timers are state: they are committed and moved with their key.
  *
- * <p>A timer fires exactly once. A key's timers of one domain fire in the order of their times, and then of their tags; and
- * one that is due fires before the key's next event, even if it was due when it was set.
+ * <p>A timer fires exactly once. A key's timers of one domain fire in the order of their times, and then of their tags. One in event time
+ * fires before the key's next event as soon as the watermark has reached it.
+ *
+ * <p>A timer in processing time takes its place among the events. When it falls due, the job looks where the committed records of its
+ * inputs end. The timer fires after those records, and before later ones. In a later stage it also waits until the earlier stages have
+ * processed them. So after a stop or in a backlog, the events that would have cancelled a timer still do, though they find
+ * {@link #nowMillis} past its time. Input that cannot be read holds a timer for 30 seconds at most. An earlier stage that is blocked holds it until
+ * that goes on.
+ *
+ * <p>A timer that is already due when it is set, or set again, waits for no input. It fires before the key's next event, and so may pass
+ * earlier timers of its key that still wait.
  */
 public interface Timers {
     /** Events at or before this time are late. It never goes back, and starts at {@link Long#MIN_VALUE}. */

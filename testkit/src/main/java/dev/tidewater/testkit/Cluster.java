@@ -184,7 +184,7 @@ final class Cluster {
     /** Runs until the job has nothing left to do, and throws if that is because it is stuck. */
     void settle() {
         JobStatus status = runUntilAnswered();
-        for (int round = 0; round < MAX_ROUNDS_FOR_TABLES && awaitsTables(status); round++) {
+        for (int round = 0; round < MAX_ROUNDS_FOR_TABLES && awaitsOtherStages(status); round++) {
             status = runUntilAnswered();
         }
         // A registry may have come back since the job last asked it.
@@ -203,10 +203,11 @@ final class Cluster {
                         problem -> problem.is(InputProblem.SCHEMA_PENDING) || problem.is(InputProblem.UNKNOWN_SCHEMA));
     }
 
-    private static boolean awaitsTables(JobStatus status) {
+    private static boolean awaitsOtherStages(JobStatus status) {
         return status.workers().stream()
                 .flatMap(member -> member.ranges().stream())
-                .anyMatch(range -> range.waitsFor().equals(Optional.of(Wait.TABLE)));
+                .flatMap(range -> range.waitsFor().stream())
+                .anyMatch(wait -> wait == Wait.TABLE || wait == Wait.EARLIER_STAGE);
     }
 
     <T> T ask(BiConsumer<Client, Consumer<Result<T>>> question) {

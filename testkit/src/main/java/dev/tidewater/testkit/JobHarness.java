@@ -95,6 +95,23 @@ public final class JobHarness {
         });
     }
 
+    /**
+     * The job is stopped for a time, during which the action sends records. It then finds both that backlog and its overdue timers. As in
+     * production, the job's own timers in processing time fire after those records, in every stage.
+     */
+    public void stoppedFor(Duration duration, Runnable sends) {
+        if (gathering) {
+            throw new IllegalStateException("the job cannot be stopped within atOnce(...) or stoppedFor(...)");
+        }
+        if (duration.isNegative()) {
+            throw new IllegalArgumentException("a job cannot be stopped for " + duration);
+        }
+        atOnce(() -> {
+            sends.run();
+            cluster.loop().setWallMillis(nowMillis() + duration.toMillis());
+        });
+    }
+
     /** As {@code --abandon-state} does, lets the workers that a {@link Disruption} starts from now on lack a state or a field. */
     public void abandonState(String name) {
         cluster.abandonState(name);

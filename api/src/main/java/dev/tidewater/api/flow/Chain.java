@@ -1,6 +1,5 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyState;
@@ -8,6 +7,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.api.spi.ForwardingContext;
 import dev.tidewater.api.spi.GuardedTimers;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.EngineTimers;
 import java.util.regex.Pattern;
 
 /** What a job's author called an operator. All that the operator stores is named after it. */

@@ -257,8 +257,8 @@ final class StagePlan<K, V> {
                 }
             });
             if (first(Operator.Needs.JOBS_TIMERS).isEmpty()) {
- builder.havingOnlyOperatorsTimers();
- }
+                builder.havingOnlyOperatorsTimers();
+            }
         }
         return settings();
     }

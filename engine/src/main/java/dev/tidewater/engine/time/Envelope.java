@@ -181,9 +181,7 @@ public final class Envelope {
     }
 
     private static boolean holdsPacked(byte kind, Records records, int index) {
-        return records.keyLengths()[index] < 0
-                && records.valueLengths()[index] > 0
-                && kindOf(records, index) == kind;
+        return records.keyLengths()[index] < 0 && records.valueLengths()[index] > 0 && kindOf(records, index) == kind;
     }
 
     public static boolean holdsMarks(Records records, int index) {

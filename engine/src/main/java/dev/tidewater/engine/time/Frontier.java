@@ -53,6 +53,8 @@ public final class Frontier implements WatermarkRule {
 
     @Override
     public boolean isEvent(Records records, int index) {
-        return !Envelope.holdsMarks(records, index) && !Envelope.holdsProgress(records, index) && !Envelope.holdsInputTimes(records, index);
+        return !Envelope.holdsMarks(records, index)
+                && !Envelope.holdsProgress(records, index)
+                && !Envelope.holdsInputTimes(records, index);
     }
 }

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
@@ -41,7 +41,9 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
     public static boolean isEngines(byte[] name) {
         ByteReader in = new ByteReader(name, KEY_AT, name.length - KEY_AT);
         in.skip(in.readVarInt());
-        return in.remaining() > 0 && name[in.position()] < ' ' && EngineTimers.include(named(name).timer());
+        return in.remaining() > 0
+                && name[in.position()] < ' '
+                && EngineTimers.include(named(name).timer());
     }
 
     public static boolean isOfKey(byte[] name, byte[] key) {

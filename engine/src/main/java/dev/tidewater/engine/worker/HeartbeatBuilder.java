@@ -10,7 +10,6 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.Vitals;
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -144,13 +143,7 @@ final class HeartbeatBuilder {
                 committer.restatement(),
                 committer.recoveryPoint(),
                 released,
-                ranges.stream()
-                        .flatMap(range ->
-                                range
-                                        .status()
-                                        
-                                        .stream())
-                        .toList(),
+                ranges.stream().flatMap(range -> range.status().stream()).toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 termContext
                         .counters()

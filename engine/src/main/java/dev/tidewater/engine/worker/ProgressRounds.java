@@ -62,7 +62,9 @@ final class ProgressRounds {
 
     /** Is called once the ranges have had their turns. */
     void step() {
-        if (!joins.areAligned() && !joins.timesLookups() && !context.inputClocks().areSent()) {
+        if (!joins.areAligned()
+                && !joins.timesLookups()
+                && !context.inputClocks().areSent()) {
             return;
         }
         long now = loop.nanos();

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.worker.commit.Committer;
-import dev.tidewater.engine.time.JobClock;
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.worker.commit.Committer;
+import dev.tidewater.engine.worker.task.RangeTask;
+import org.jspecify.annotations.Nullable;
 
 /** What keeps a range from its turn although it is ready itself. Each range's sequencer asks before every turn. */
 final class TermHolds {

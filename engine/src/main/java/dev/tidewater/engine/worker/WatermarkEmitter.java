@@ -61,13 +61,17 @@ final class WatermarkEmitter {
                         : range.marks().nextMark();
             }
             if (this == INPUT_TIME) {
- return range.inputTime().nextMark();
- }
+                return range.inputTime().nextMark();
+            }
             return Objects.requireNonNull(range.tables().progress()).deliveredMillis();
         }
 
         byte[] encode(List<RangeWatermark> marks) {
-            return switch (this) { case WATERMARK -> Envelope.ofMarks(marks); case PROGRESS -> Envelope.ofProgress(marks); case INPUT_TIME -> Envelope.ofInputTimes(marks); };
+            return switch (this) {
+                case WATERMARK -> Envelope.ofMarks(marks);
+                case PROGRESS -> Envelope.ofProgress(marks);
+                case INPUT_TIME -> Envelope.ofInputTimes(marks);
+            };
         }
     }
 
@@ -133,7 +137,12 @@ final class WatermarkEmitter {
                         nanos()));
             }
             if (taskContext.inputClocks().readsMarks(i)) {
-                feeds.add(new Feed(Kind.INPUT_TIME, taskContext.stages().sendersTo(stage), layout.inputs().get(i), true, nanos()));
+                feeds.add(new Feed(
+                        Kind.INPUT_TIME,
+                        taskContext.stages().sendersTo(stage),
+                        layout.inputs().get(i),
+                        true,
+                        nanos()));
             }
         }
     }

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker;
 
-import dev.tidewater.engine.worker.order.InputClocks;
-import dev.tidewater.engine.worker.order.StableEnds;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -44,6 +42,8 @@ import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.migration.MigrationContext;
 import dev.tidewater.engine.worker.migration.MigrationSource;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.order.InputClocks;
+import dev.tidewater.engine.worker.order.StableEnds;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
 import dev.tidewater.engine.worker.task.TaskContext;
@@ -202,7 +202,12 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                                 committer::restateSoon)),
                 latencyLog,
                 inputs,
- new InputClocks(job, layout, termContext.features(), new StableEnds(ports.loop(), ports.log(), clock, committer::roundNanos), clock),
+                new InputClocks(
+                        job,
+                        layout,
+                        termContext.features(),
+                        new StableEnds(ports.loop(), ports.log(), clock, committer::roundNanos),
+                        clock),
                 draft,
                 committer,
                 new Skips(),
@@ -230,14 +235,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.progressRounds = new ProgressRounds(taskContext, ranges.values(), link, idleness);
         this.reads = new QueryHandler(taskContext, ranges.values());
         this.reports = new HeartbeatBuilder(
-                taskContext,
-                ranges.values(), idleness, guard,
-                backlog,
-                scrubber,
-                worker,
-                parts::problems);
-        this.longWaits =
-                new LongWaitLog(taskContext, ranges.values());
+                taskContext, ranges.values(), idleness, guard, backlog, scrubber, worker, parts::problems);
+        this.longWaits = new LongWaitLog(taskContext, ranges.values());
 
         parts.onStart(link::start);
         parts.onStart(reports::start);
@@ -439,8 +438,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             }
         }
         for (Grant grant : assignment.grants()) {
-            RangeTask range =
-                    ranges.computeIfAbsent(grant.epoch(), epoch -> new RangeTask(taskContext, grant, this::frozenCopy, holds::waitOf));
+            RangeTask range = ranges.computeIfAbsent(
+                    grant.epoch(), epoch -> new RangeTask(taskContext, grant, this::frozenCopy, holds::waitOf));
             range.update(grant);
             range.beginIfReady(handovers);
         }

@@ -42,6 +42,9 @@ abstract class StagedTimes {
     long roughnessMillis;
     String hostThatReadsNothing = "";
 
+    /** Is given the cluster before that starts. */
+    Consumer<Cluster> prepare = _ -> {};
+
     /** By ranges, and not by those who look ahead for them. */
     int inputRecordsRead;
 
@@ -67,6 +70,7 @@ abstract class StagedTimes {
         });
         cluster.onWorkerStart((machine, _) -> machine.loop().setWallSkewMillis(skewMillis));
         cluster.tap((machine, ports) -> withSkewedBrokers(ports, machine));
+        prepare.accept(cluster);
         cluster.start();
         operator = new Operator(world, scenario, cluster, Optional::empty);
         operator.client().command(new Command.Rescale(1), _ -> {});

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.call;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
@@ -11,9 +9,11 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.Watermark;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** The timers that one call set and cancelled, kept apart until it has returned. */

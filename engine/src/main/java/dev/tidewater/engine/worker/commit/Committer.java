@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.commit;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.journal.FencedAppender;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.journal.JournalRecord.Commit;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Commits all of a term's ranges with one append, one commit at a time. {@link TermOutputs} publishes each commit's outputs after it. */
 public final class Committer {

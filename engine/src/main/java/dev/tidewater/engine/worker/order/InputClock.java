@@ -1,17 +1,17 @@
 package dev.tidewater.engine.worker.order;
 
-import java.time.Duration;
-import dev.tidewater.engine.time.Frontier;
-import dev.tidewater.engine.worker.input.InputQueue;
-import java.util.function.IntFunction;
-import java.util.List;
-import dev.tidewater.engine.time.LowestMark;
-import java.util.Optional;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.time.RangeWatermark;
-import dev.tidewater.engine.worker.join.SteppedTime;
-import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.time.Frontier;
+import dev.tidewater.engine.time.LowestMark;
+import dev.tidewater.engine.time.RangeWatermark;
+import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.SteppedTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 /**
  * The time of day up to which one range has processed the job's input. A job's timer in processing time fires when this clock passes it.
@@ -158,15 +158,18 @@ public final class InputClock implements Frontier.InputTimes {
             return;
         }
         source.isAsking = true;
-        kafka.ask(partitions.apply(source.queue.range().partition()), source.queue.partitionCheck()::whenNotGrown, found -> {
-            source.isAsking = false;
-            source.hasFailed = found.isEmpty();
-            found.ifPresent(end -> {
-                source.wasAnswered = true;
-                source.awaitedOffset = end.offset();
-                source.steps.add(end.offset(), end.millis());
-                wake.run();
-            });
-        });
+        kafka.ask(
+                partitions.apply(source.queue.range().partition()),
+                source.queue.partitionCheck()::whenNotGrown,
+                found -> {
+                    source.isAsking = false;
+                    source.hasFailed = found.isEmpty();
+                    found.ifPresent(end -> {
+                        source.wasAnswered = true;
+                        source.awaitedOffset = end.offset();
+                        source.steps.add(end.offset(), end.millis());
+                        wake.run();
+                    });
+                });
     }
 }

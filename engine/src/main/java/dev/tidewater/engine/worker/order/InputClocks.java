@@ -1,17 +1,17 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.FeatureGate;
-import dev.tidewater.engine.worker.input.InputQueue;
-import java.util.function.IntFunction;
-import dev.tidewater.api.Job;
 import dev.tidewater.engine.protocol.JobTopology;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.engine.port.Partition;
-import dev.tidewater.api.Stage;
-import dev.tidewater.engine.worker.join.StagesOnTheWay;
 import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.StagesOnTheWay;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Says which of a job's stages have an {@link InputClock}, and makes those of one term's ranges. Stages are numbered as in the job. */
 public final class InputClocks {
@@ -53,7 +53,8 @@ public final class InputClocks {
 
     /** Whether a stage tells a later one of its clock. */
     public boolean sendsMarks(Stage<?, ?> stage) {
-        return involved.stream().anyMatch(later -> job.sendersTo(job.stages().get(later)).contains(stage));
+        return involved.stream()
+                .anyMatch(later -> job.sendersTo(job.stages().get(later)).contains(stage));
     }
 
     /**
@@ -61,11 +62,16 @@ public final class InputClocks {
      *
      * @param queues its sources, with its own partition first
      */
-    public @Nullable InputClock newClock(List<InputQueue> queues, InputClock.Ends.OfSenders senders, IntFunction<Partition> partitions, Runnable wake) {
+    public @Nullable InputClock newClock(
+            List<InputQueue> queues,
+            InputClock.Ends.OfSenders senders,
+            IntFunction<Partition> partitions,
+            Runnable wake) {
         int stage = layout.stageOf(queues.getFirst().range().partition());
         if (!involved.include(stage)) {
             return null;
         }
-        return new InputClock(queues, readsMarks(stage) ? senders : new InputClock.Ends.OfInput(kafka, partitions), clock, wake);
+        return new InputClock(
+                queues, readsMarks(stage) ? senders : new InputClock.Ends.OfInput(kafka, partitions), clock, wake);
     }
 }

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.engine.protocol.Wait;
 import java.util.List;
 import java.util.stream.Stream;
-import dev.tidewater.engine.protocol.Wait;
 
 /** What a range is to do next, or why it can do nothing. Every answer exists once, so giving one allocates nothing. */
 public sealed interface Next {

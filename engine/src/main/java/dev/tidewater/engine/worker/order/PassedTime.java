@@ -1,12 +1,12 @@
 package dev.tidewater.engine.worker.order;
 
-import java.time.Duration;
-import dev.tidewater.engine.worker.join.InputProgress;
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.time.ProgressClock;
-import dev.tidewater.engine.worker.join.SteppedTime;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.join.SteppedTime;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of one range's {@link InputClock} that later stages may be told. By then the range has also emitted what follows from that input:
@@ -28,7 +28,8 @@ public final class PassedTime {
     private long releasedMillis = WatermarkRule.NONE;
     private long heldNanos;
 
-    public PassedTime(InputClock input, TimeOfDay timeOfDay, ProgressClock progressClock, @Nullable InputProgress holder) {
+    public PassedTime(
+            InputClock input, TimeOfDay timeOfDay, ProgressClock progressClock, @Nullable InputProgress holder) {
         this.input = input;
         this.timeOfDay = timeOfDay;
         this.progressClock = progressClock;
@@ -45,7 +46,8 @@ public final class PassedTime {
             reachedMillis = nowReached;
             afterTimers.add(watermark, nowReached);
         }
-        long passed = Math.min(afterTimers.advanceTo(firedThrough), Math.max(firstTimerMillis, WatermarkRule.NONE + 1) - 1);
+        long passed =
+                Math.min(afterTimers.advanceTo(firedThrough), Math.max(firstTimerMillis, WatermarkRule.NONE + 1) - 1);
         if (holder != null && heldNanos < InputClock.PATIENCE.toNanos()) {
             passed = Math.min(passed, released(holder));
         }

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.time.KeyedTimer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.worker.input.RangeInput;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says what one range does next. Nothing else decides whether an event may run, and the range's status shows the last answer.

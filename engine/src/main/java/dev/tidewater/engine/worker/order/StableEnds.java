@@ -1,17 +1,17 @@
 package dev.tidewater.engine.worker.order;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.HashMap;
 import dev.tidewater.engine.port.InputLog;
-import java.util.List;
-import java.util.function.LongSupplier;
 import dev.tidewater.engine.port.Loop;
-import java.util.Map;
-import java.util.Optional;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.time.TimeOfDay;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Asks where the committed records of a job's input partitions end, for one term's {@link InputClock}s. The ranges of a partition share

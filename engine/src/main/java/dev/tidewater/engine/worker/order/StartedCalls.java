@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.order;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.protocol.Wait;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls that a range has started and that have yet to take effect. They hold both clocks still wherever moving one would put a

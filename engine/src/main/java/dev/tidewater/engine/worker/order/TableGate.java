@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;

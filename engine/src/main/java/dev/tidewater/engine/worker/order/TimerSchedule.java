@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.api.Timer;
 import dev.tidewater.engine.time.KeyedTimer;
 import java.util.Optional;
-import dev.tidewater.api.Timer;
 
 /** A range's timers, as far as their order among its events goes. {@link DueTimes} says which are prompt. */
 public interface TimerSchedule {

@@ -1,8 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.order.DueTimes;
-import java.util.function.Predicate;
-import dev.tidewater.engine.worker.order.TimerClock;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
@@ -21,8 +18,10 @@ import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.worker.order.StartedCalls;
 import dev.tidewater.engine.worker.order.TableGate;
+import dev.tidewater.engine.worker.order.TimerClock;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
@@ -33,6 +32,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,11 +148,13 @@ final class CallWindow implements StartedCalls {
     }
 
     @Override
-    public @Nullable DueTimes fixedTimes() { return calls.fixedTimes(); }
+    public @Nullable DueTimes fixedTimes() {
+        return calls.fixedTimes();
+    }
 
     boolean isEmpty() {
- return calls.isEmpty();
- }
+        return calls.isEmpty();
+    }
 
     /** The outcome of the event at the head of the input. Unless it waits, {@link #endTurn} or {@link #onBlocked} follows. */
     Outcome runEvent(KeyHandle key, DueTimes times, boolean hot) {
@@ -180,8 +182,8 @@ final class CallWindow implements StartedCalls {
         boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
         running.enter(partition, due);
-        Outcome outcome =
-                running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, times.nowMillis()));
+        Outcome outcome = running.leave(
+                pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, times.nowMillis()));
         if (foresight != null && outcome instanceof Outcome.Asks) {
             foresight.onTimerAsked();
         }
@@ -387,7 +389,12 @@ final class CallWindow implements StartedCalls {
                 KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
                 if (key != null) {
                     PendingCall pending = calls.addEvent(
-                            key, batch, index, rank, keys.watermarkForEventOf(key, watermark), clock.before(batch, index));
+                            key,
+                            batch,
+                            index,
+                            rank,
+                            keys.watermarkForEventOf(key, watermark),
+                            clock.before(batch, index));
                     pending.awaitsJudgement = awaitsJudgement;
                     if (foresight != null) {
                         foresight.onEventFound(pending, watermark);

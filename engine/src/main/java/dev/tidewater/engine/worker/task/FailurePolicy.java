@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.UnknownSchemaException;
@@ -10,6 +9,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Envelope;

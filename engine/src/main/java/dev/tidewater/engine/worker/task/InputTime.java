@@ -1,18 +1,18 @@
 package dev.tidewater.engine.worker.task;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
-import dev.tidewater.engine.worker.order.InputClock;
-import dev.tidewater.engine.worker.join.InputProgress;
-import dev.tidewater.engine.worker.input.InputQueue;
-import java.util.List;
-import dev.tidewater.engine.port.Loop;
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.engine.worker.order.PassedTime;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.worker.call.Stages;
-import dev.tidewater.engine.worker.order.StartedCalls;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.order.InputClock;
+import dev.tidewater.engine.worker.order.PassedTime;
+import dev.tidewater.engine.worker.order.StartedCalls;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one range's {@link InputClock} moving while a timer waits for it, here or in a later stage. It does nothing if none can. */
 public final class InputTime {
@@ -57,7 +57,8 @@ public final class InputTime {
                 .inputClocks()
                 .newClock(
                         queues,
-                        new InputClock.Ends.OfSenders(stages.sendersTo(stage).boxed().toList(), stages.joins()::wantProgress),
+                        new InputClock.Ends.OfSenders(
+                                stages.sendersTo(stage).boxed().toList(), stages.joins()::wantProgress),
                         partition -> taskContext.inputs().layout().source(partition),
                         taskContext.wake());
     }

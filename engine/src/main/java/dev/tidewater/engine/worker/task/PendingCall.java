@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.RunAheadBudget;
 import java.nio.ByteBuffer;

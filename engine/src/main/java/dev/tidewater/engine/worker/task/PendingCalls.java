@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.RunAheadBudget;
 import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
@@ -218,8 +218,10 @@ final class PendingCalls {
         KeyHandle key = pending.key.cached;
         return switch (pending.work) {
             case OfEvent _ -> pending.earlier == null && followsOnlyEvents(pending);
-            case OfTimer timer when isInProcessingTime(timer.timer()) -> Objects.requireNonNull(timers).isNextInProcessingTime(key, timer.timer(), watermark(), frozenTimes);
- case OfTimer timer -> Objects.requireNonNull(timers).isNextInEventTime(key, timer.timer(), watermark());
+            case OfTimer timer
+            when isInProcessingTime(timer.timer()) ->
+                Objects.requireNonNull(timers).isNextInProcessingTime(key, timer.timer(), watermark(), frozenTimes);
+            case OfTimer timer -> Objects.requireNonNull(timers).isNextInEventTime(key, timer.timer(), watermark());
         };
     }
 

@@ -1,12 +1,8 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.order.Hold;
-import dev.tidewater.engine.worker.order.InputClock;
-import java.util.List;
-import dev.tidewater.engine.worker.order.TimerClock;
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -25,13 +21,17 @@ import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.StageMeter;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.order.Hold;
+import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.worker.order.Next;
 import dev.tidewater.engine.worker.order.RangePosition;
 import dev.tidewater.engine.worker.order.Sequencer;
 import dev.tidewater.engine.worker.order.TableGate;
+import dev.tidewater.engine.worker.order.TimerClock;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.task.FailurePolicy.Screening;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -102,8 +102,8 @@ public final class RangeProcessor {
         BroadcastGate broadcasts = stages.broadcasts().newGate(call.stage(), loop.nanos());
         this.tables = new TableGate(loop, input, taskContext.inputs(), stages.joins(), progress, broadcasts, lookups);
         TimerClock clock = new TimerClock(timers, call.stage().hasJobsTimers() ? inputClock : null, loop::nanos);
-        this.window =
-                new CallWindow(taskContext, start.epoch(), input, backend, timers, clock, keys, undeclared, tables, lookups);
+        this.window = new CallWindow(
+                taskContext, start.epoch(), input, backend, timers, clock, keys, undeclared, tables, lookups);
         this.checkpoints = new RangeCheckpoints(taskContext, start, position, state, changes, tables, undeclared);
         this.marks = new RangeMarks(stages, position, checkpoints, keys, window, timers);
         this.effects = new CallEffects(taskContext, input, state, changes, window, marks, timers);
@@ -189,8 +189,8 @@ public final class RangeProcessor {
             tables.tickJoin(timers);
         }
         if (!position.isStopped()) {
- inputTime.tick();
- }
+            inputTime.tick();
+        }
         reporter.measureWait();
     }
 
@@ -229,8 +229,8 @@ public final class RangeProcessor {
                 backend.warm(nextHashes, input.peekHashes(nextHashes));
             }
             if (!(next == Next.Call.TIMER ? takeTimer() : takeEvent())) {
- // For the status, since the call may now be parked or block the range.
- var _ = sequencer.next();
+                // For the status, since the call may now be parked or block the range.
+                var _ = sequencer.next();
                 return false;
             }
             failures.onProgress();

@@ -43,7 +43,8 @@ public final class RangeReporter {
             TableGate tables,
             FailurePolicy failures,
             CallWindow window,
-InputTime inputTime, LoadMeter load) {
+            InputTime inputTime,
+            LoadMeter load) {
         this.taskContext = taskContext;
         this.loop = taskContext.termContext().ports().loop();
         this.position = position;
@@ -130,7 +131,8 @@ InputTime inputTime, LoadMeter load) {
     }
 
     Optional<Wait> waitsFor() {
-        return sequencer.waitsFor(checkpoints.isAllCounted() ? input.waitsFor().or(this::waitOfTimers) : Optional.of(Wait.COMMIT));
+        return sequencer.waitsFor(
+                checkpoints.isAllCounted() ? input.waitsFor().or(this::waitOfTimers) : Optional.of(Wait.COMMIT));
     }
 
     private Optional<Wait> waitOfTimers() {

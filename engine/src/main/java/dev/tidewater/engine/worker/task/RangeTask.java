@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.order.Hold;
-import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -32,6 +30,8 @@ import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.order.Hold;
+import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.worker.order.RangePosition;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +99,11 @@ public final class RangeTask implements Participant {
      * @param frozenCopies finds this term's closed epochs
      * @param termHolds says what keeps a range from its turn, if anything
      */
-    public RangeTask(TaskContext taskContext, Grant grant, Function<Epoch, Optional<RangeState>> frozenCopies, Function<RangeTask, @Nullable Wait> termHolds) {
+    public RangeTask(
+            TaskContext taskContext,
+            Grant grant,
+            Function<Epoch, Optional<RangeState>> frozenCopies,
+            Function<RangeTask, @Nullable Wait> termHolds) {
         this.termHold = () -> termHolds.apply(this);
         this.frozenCopies = frozenCopies;
         this.taskContext = taskContext;
@@ -421,18 +425,20 @@ public final class RangeTask implements Participant {
                             start,
                             taskContext.stages().of(range().partition()).stage().partitioner());
         }
-        List<InputQueue> queues = merged == null ? List.of(input) : merged.queues().toList();
+        List<InputQueue> queues =
+                merged == null ? List.of(input) : merged.queues().toList();
         InputProgress progress = taskContext
                 .stages()
                 .joins()
-                .newProgress(
-                        queues,
-                        start,
-                        taskContext.stages().order());
+                .newProgress(queues, start, taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
         RangeLookups lookups = taskContext.stages().newLookups(start, progress);
         InputClock clock = InputTime.newClock(taskContext, queues);
-        startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, clock == null ? Frontier.InputTimes.IGNORED : clock, lookups);
+        startSources(
+                start,
+                progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY,
+                clock == null ? Frontier.InputTimes.IGNORED : clock,
+                lookups);
         RangeState state = new RangeState(
                 taskContext.migration(),
                 start,
@@ -441,7 +447,8 @@ public final class RangeTask implements Participant {
                 handed,
                 frozenCopies,
                 taskContext.committer()::restateSoon);
-        processor = new RangeProcessor(taskContext, start, new RangePosition(input, all), state, termHold, clock, progress, lookups);
+        processor = new RangeProcessor(
+                taskContext, start, new RangePosition(input, all), state, termHold, clock, progress, lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
@@ -453,11 +460,18 @@ public final class RangeTask implements Participant {
         releaseIfSucceeded();
     }
 
-    private void startSources(Checkpoint start, Frontier.Reader marks, Frontier.InputTimes inputTimes, @Nullable RangeLookups lookups) {
+    private void startSources(
+            Checkpoint start, Frontier.Reader marks, Frontier.InputTimes inputTimes, @Nullable RangeLookups lookups) {
         JobTopology layout = taskContext.inputs().layout();
         sources = start.sources(layout.locate(range().partition()).index())
                 .map(source -> new SourceReader(
-                        taskContext, start, source, merged == null ? input : merged.queueOf(source), marks, inputTimes, lookups))
+                        taskContext,
+                        start,
+                        source,
+                        merged == null ? input : merged.queueOf(source),
+                        marks,
+                        inputTimes,
+                        lookups))
                 .toList();
         sources.forEach(source -> source.startAt(start));
     }

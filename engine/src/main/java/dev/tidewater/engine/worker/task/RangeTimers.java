@@ -1,12 +1,8 @@
 package dev.tidewater.engine.worker.task;
 
-import java.util.Comparator;
-import dev.tidewater.engine.worker.order.DueTimes;
-import java.util.function.Function;
-import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.engine.worker.timers.TimerFilter;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -17,12 +13,16 @@ import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.commit.ChangedCells;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinTimer;
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.worker.order.TimerSchedule;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.state.WriteSet;
+import dev.tidewater.engine.worker.timers.TimerFilter;
 import dev.tidewater.engine.worker.timers.TimerQueue;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ final class RangeTimers implements TimerSchedule {
     private static final long NEAR_MILLIS = 5_000;
 
     /** The order within one queue. */
-    private static final Comparator<KeyedTimer> IN_TURN = Comparator.<KeyedTimer>comparingLong(timer -> timer.timer().atMillis())
+    private static final Comparator<KeyedTimer> IN_TURN = Comparator.<KeyedTimer>comparingLong(
+                    timer -> timer.timer().atMillis())
             .thenComparingInt(timer -> KeyGroups.of(Keys.hash(timer.key())))
             .thenComparing(KeyedTimer::name, CellNames::compare);
 
@@ -151,7 +152,8 @@ final class RangeTimers implements TimerSchedule {
             return false;
         }
         long nowMillis = clock.nowMillis();
-        return afterInput.earliestMillis() <= nowMillis && afterInput.firstDue(nowMillis).isPresent();
+        return afterInput.earliestMillis() <= nowMillis
+                && afterInput.firstDue(nowMillis).isPresent();
     }
 
     /** No timer that waits for the input is before this. */
@@ -233,7 +235,8 @@ final class RangeTimers implements TimerSchedule {
     void write(KeyHandle key, TimerChanges ofOneCall, @Nullable DueTimes fixed) {
         if (!ofOneCall.isEmpty()) {
             long fixedMillis = fixed == null ? Long.MIN_VALUE : fixed.nowMillis();
-            ofOneCall.forEach((timer, set) -> write(key, timer, set, set ? valueOf(timer, ofOneCall, fixedMillis) : Optional.empty()));
+            ofOneCall.forEach((timer, set) ->
+                    write(key, timer, set, set ? valueOf(timer, ofOneCall, fixedMillis) : Optional.empty()));
         }
     }
 

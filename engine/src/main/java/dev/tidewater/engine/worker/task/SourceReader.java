@@ -92,7 +92,8 @@ final class SourceReader implements TimeLeaps.Surroundings {
                         this::watched,
                         this,
                         usedTimes,
-                        marks, inputTimes,
+                        marks,
+                        inputTimes,
                         lookups);
         rule.ifPresent(
                 it -> it.awaitSendersFor(context.termContext().ports().log().reconnectTime()));

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.order.InputClocks;
 import dev.tidewater.engine.worker.call.RunningCall;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.migration.MigrationContext;
+import dev.tidewater.engine.worker.order.InputClocks;
 import dev.tidewater.engine.worker.term.TermContext;
 
 /**

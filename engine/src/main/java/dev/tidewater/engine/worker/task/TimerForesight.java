@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.worker.task.PendingCall.OfEvent;
 import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import java.util.ArrayList;

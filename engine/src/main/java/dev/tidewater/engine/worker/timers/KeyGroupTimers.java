@@ -190,7 +190,9 @@ final class KeyGroupTimers {
      * @param limitMillis it does not search through other timers beyond this time, since there may be no more of its own
      */
     boolean readOn(int timers, long limitMillis) {
-        while (unshownCount() < timers && unshownBytes + droppedBytes <= MAX_NEAR_BYTES && !isAtEnd()
+        while (unshownCount() < timers
+                && unshownBytes + droppedBytes <= MAX_NEAR_BYTES
+                && !isAtEnd()
                 && (!isPassing || KeyedTimer.timeOf(horizon) <= limitMillis)) {
             KeyHandle cached = backend.open(key);
             PageQuery query = queryOf(READ_BYTES + passedBytes);
@@ -209,7 +211,9 @@ final class KeyGroupTimers {
 
     /** False only if it is known to have no timer whose name is before a bound. */
     boolean mayHaveBefore(byte[] bound) {
-        return knowsFirst() ? CellNames.compare(first(), bound) < 0 : !isAtEnd() && CellNames.compare(horizon, bound) < 0;
+        return knowsFirst()
+                ? CellNames.compare(first(), bound) < 0
+                : !isAtEnd() && CellNames.compare(horizon, bound) < 0;
     }
 
     /** Whether a key may have a timer whose name is before a bound. */
@@ -264,7 +268,9 @@ final class KeyGroupTimers {
             last = cells.copyName();
             Optional<TimerHold> value = TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength());
             isPassing = !filter.takes(last, value);
- if (isPassing) { passedBytes = Math.min(passedBytes + last.length, MAX_PASSING_BYTES); } else {
+            if (isPassing) {
+                passedBytes = Math.min(passedBytes + last.length, MAX_PASSING_BYTES);
+            } else {
                 near.add(last);
                 unshownBytes += last.length;
                 holdOf(value).ifPresent(hold -> holds.put(near.getLast(), hold));

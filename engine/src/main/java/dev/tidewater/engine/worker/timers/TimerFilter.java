@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.timers;
 
 import dev.tidewater.engine.time.KeyedTimer;
-import java.util.Optional;
 import dev.tidewater.engine.time.TimerHold;
+import java.util.Optional;
 
 /** Which of a domain's timers a {@link TimerQueue} has. Two queues can so share one row of cells, and each pass the other's timers. */
 public enum TimerFilter {

@@ -34,7 +34,13 @@ public final class TimerQueue {
     private int first;
 
     /** @param wake runs when timers that were not in memory have come */
-    public TimerQueue(StateBackend backend, Slice slice, Timer.Domain domain, TimerFilter filter, TimeOfDay clock, Runnable wake) {
+    public TimerQueue(
+            StateBackend backend,
+            Slice slice,
+            Timer.Domain domain,
+            TimerFilter filter,
+            TimeOfDay clock,
+            Runnable wake) {
         if (KeyGroups.nearestBound(slice.from()) != slice.from()
                 || KeyGroups.nearestBound(slice.until()) != slice.until()) {
             throw new IllegalStateException("a range with timers has the slice " + slice + ", which cuts a grain");

@@ -25,6 +25,9 @@ import java.util.Objects;
  * notice, since its watermark is that of the slowest sender.
  */
 public final class MarkChecker implements SimPartition.Observer {
+    /** The kind of mark that tells no watermark; see {@link Envelope}. */
+    private static final byte INPUT_TIMES = 11;
+
     private final Scenario scenario;
     private final Map<Partition, Map<Range, Long>> marks = new HashMap<>();
 
@@ -41,7 +44,7 @@ public final class MarkChecker implements SimPartition.Observer {
         ByteBuffer in = ByteBuffer.wrap(value, 1, value.length - 1);
         Map<Range, Long> heard = marks.computeIfAbsent(partition, _ -> new HashMap<>());
         if (entry.key() == null) {
-            while (in.hasRemaining()) {
+            while (value[0] != INPUT_TIMES && in.hasRemaining()) {
                 heard.merge(new Range(in.getInt(), new Slice(in.getInt(), in.getInt())), in.getLong(), Math::max);
             }
             return;

@@ -57,8 +57,6 @@ public enum Trait {
 
                     case LATE_USES_WITH_A_TIME_TO_LIVE -> "US1";
 
-                    case TIMERS_IN_PROCESSING_TIME -> "RP7";
-
                     default -> null;
                 });
     }

@@ -1,0 +1,369 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
+import dev.tidewater.api.Timer;
+import dev.tidewater.api.Timers;
+import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.EngineTimers;
+import dev.tidewater.engine.protocol.RangeStatus;
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.worker.order.InputClock;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Timers in processing time take their place among the events. The job reports devices that are silent, behind some stages that only pass events on. */
+class TimersAfterInputTest extends StagedTimes {
+    private static final ValueSpec<Long> DUE = new ValueSpec<>("due", Codecs.LONG);
+    private static final long QUIET_MILLIS = 5_000;
+    private static final long PERIOD_MILLIS = 1_000;
+    private static final int DEVICES = 40;
+
+    /** What an event asks for. */
+    private static final long HEARTBEAT = 0;
+
+    private static final long ECHO = 1;
+    private static final long TIMER_AT_ONCE = 2;
+    private static final long ENGINES_TIMER = 3;
+    private static final long REPEAT_WITH_A_DELAY = 4;
+    private static final long REPEAT_AT_A_RATE = 5;
+
+    private final List<String> lines = new ArrayList<>();
+
+    /** Its argument takes so many nanoseconds of the worker's time. */
+    private Function<LongConsumer, Job> jobs;
+
+    private OptionalInt pinnedLevel = OptionalInt.empty();
+    private long nanosPerFirstCall;
+    private long nanosPerTimer;
+    private boolean isFirstStageBroken;
+    private String brokenTimer = "";
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aTimerThatFellDueInAStopWaitsForTheEventsThatCancelIt(int earlierStages) {
+        startWith(earlierStages);
+        beatFor(2);
+
+        cluster.workers().forEach(Machine::kill);
+        beatFor(25);
+        cluster.workers().forEach(cluster::boot);
+        beatFor(15);
+
+        assertOnlyARealSilenceIsReported();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aPauseOfTheWholeJobIsNotTakenForAnOutageOfItsInput(int earlierStages) {
+        startWith(earlierStages);
+        beatFor(2);
+
+        List<Runnable> resumes = cluster.machines().stream()
+                .map(machine -> machine.loop().pause())
+                .toList();
+        beatFor(2 * (int) InputClock.PATIENCE.toSeconds());
+        resumes.forEach(Runnable::run);
+        beatFor(15);
+
+        assertOnlyARealSilenceIsReported();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aTimerWaitsForABacklogOfOtherKeysHoweverLongThatTakes(int earlierStages) {
+        startWith(earlierStages);
+        beatFor(2);
+
+        nanosPerFirstCall = 5 * Timeline.MILLIS;
+        IntStream.range(0, 12_000).forEach(i -> send("other " + i % 50, ECHO));
+        beatFor(45);
+        assertThat(linesWith("echo").size()).as("the backlog is still there").isBetween(1_000, 11_000);
+        nanosPerFirstCall = 0;
+        beatFor(10);
+
+        assertOnlyARealSilenceIsReported();
+    }
+
+    @Test
+    void aTimerWaitsForWhatTheOverdueTimersOfEarlierStagesSend() {
+        Output<String, Long> beats = Output.internal("beats", Codecs.STRING, Codecs.LONG);
+        jobs = spend -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .writing(beats)
+                .onTimer((key, _, context) -> {
+                    spend.accept(10 * Timeline.MILLIS);
+                    context.emit(beats, key, HEARTBEAT);
+                    onEvent(key, REPEAT_WITH_A_DELAY, context);
+                })
+                .process(TimersAfterInputTest::onEvent)
+                .then(Job.reading(beats).writing(OUT).onTimer(this::onTimer).process(TimersAfterInputTest::onEvent));
+        begin();
+        IntStream.range(0, DEVICES).forEach(device -> send("device " + device, REPEAT_WITH_A_DELAY));
+        runSeconds(3);
+
+        cluster.workers().forEach(Machine::kill);
+        runSeconds(25);
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(15);
+
+        assertThat(status().ranges()).allMatch(range -> range.lag() >= 0 && range.offset() > 0);
+        assertThat(lines).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void inAJobThatKeepsUpATimerGoesBeforeAnEventThatComesJustAfterIt(int earlierStages) {
+        startWith(earlierStages);
+        send("ann", HEARTBEAT);
+        world.timeline().runFor((QUIET_MILLIS + 250) * Timeline.MILLIS);
+        send("ann", HEARTBEAT);
+        runSeconds(1);
+
+        assertThat(lines).containsExactly("silent ann");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void inputThatCannotBeReadHoldsATimerForTheStatedTimeOnly(int earlierStages) {
+        startWith(earlierStages);
+        send("ann", HEARTBEAT);
+        send("bob", ENGINES_TIMER);
+        runSeconds(1);
+
+        var _ = cluster.kafka().takeOffline("in");
+        runSeconds((int) InputClock.PATIENCE.toSeconds() - 1);
+        assertThat(lines).containsExactly("engine bob");
+        runSeconds(7);
+
+        assertThat(lines).containsExactly("engine bob", "silent ann");
+    }
+
+    @Test
+    void aLaterStagesTimersFireWhileThereIsNoController() {
+        startWith(2);
+        send("ann", HEARTBEAT);
+        runSeconds(1);
+
+        cluster.controllers().forEach(Machine::kill);
+        runSeconds(5);
+
+        assertThat(lines).containsExactly("silent ann");
+    }
+
+    @Test
+    void anEarlierStageThatIsBlockedHoldsTimersAndTheStatusSaysSo() {
+        startWith(1);
+        beatFor(2);
+
+        isFirstStageBroken = true;
+        beatFor(2 * (int) InputClock.PATIENCE.toSeconds());
+        assertThat(status().ranges()).extracting(RangeStatus::waitsFor).contains(Optional.of(Wait.EARLIER_STAGE));
+        isFirstStageBroken = false;
+        beatFor(10);
+
+        assertOnlyARealSilenceIsReported();
+    }
+
+    @Test
+    void aTimerThatWasDueWhenSetFiresBeforeItsKeysNextEventEvenOnANewOwner() {
+        startWith(0);
+        send("ann", HEARTBEAT);
+        runSeconds(1);
+        brokenTimer = "at once";
+        send("ann", TIMER_AT_ONCE);
+        runSeconds(1);
+        cluster.workers().forEach(Machine::kill);
+        brokenTimer = "";
+        send("ann", ECHO);
+        runSeconds(10);
+        send("ann", TIMER_AT_ONCE);
+        send("ann", ECHO);
+
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(15);
+
+        assertThat(lines).containsExactly("at once ann", "echo ann", "at once ann", "echo ann", "silent ann");
+    }
+
+    @Test
+    void aTimerThatIsPassedByOneThatWasDueWhenSetIsNotDeletedWithIt() {
+        startWith(1);
+        send("ann", HEARTBEAT);
+        runSeconds(1);
+        Runnable mend = cluster.kafka().takeOffline("in");
+        runSeconds(6);
+        send("ann", TIMER_AT_ONCE);
+        send("ann", ECHO);
+        brokenTimer = "silent";
+        mend.run();
+        runSeconds(5);
+        assertThat(lines).containsExactly("at once ann", "echo ann");
+
+        cluster.workers().forEach(Machine::kill);
+        brokenTimer = "";
+        cluster.workers().forEach(cluster::boot);
+        runSeconds(15);
+
+        assertThat(lines).containsExactly("at once ann", "echo ann", "silent ann");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {REPEAT_WITH_A_DELAY, REPEAT_AT_A_RATE})
+    void timersThatNeedMoreThanAWholeWorkerStarveNoEvent(long kind) {
+        startWith(0);
+        IntStream.range(0, 600).forEach(key -> send("key " + key, kind));
+        runSeconds(2);
+
+        nanosPerTimer = 2 * Timeline.MILLIS;
+        for (int tenth = 0; tenth < 300; tenth++) {
+            send("key " + tenth, ECHO);
+            world.timeline().runFor(100 * Timeline.MILLIS);
+        }
+
+        assertThat(linesWith("echo").size()).isGreaterThan(200);
+    }
+
+    @Test
+    void belowItsLevelTimersKeepTheirOldOrderAndARunningRangeTakesUpTheNewOne() {
+        pinnedLevel = OptionalInt.of(2);
+        startWith(1);
+        send("ann", HEARTBEAT);
+        runSeconds(1);
+        Runnable mend = cluster.kafka().takeOffline("in");
+        runSeconds(6);
+        assertThat(lines).containsExactly("silent ann");
+        mend.run();
+        lines.clear();
+        beatFor(3);
+
+        cluster.raiseFeatureLevel(operator.client());
+        beatFor(10);
+        mend = cluster.kafka().takeOffline("in");
+        beatFor(10);
+        mend.run();
+        beatFor(3);
+
+        assertOnlyARealSilenceIsReported();
+    }
+
+    private void assertOnlyARealSilenceIsReported() {
+        assertThat(linesWith("silent")).isEmpty();
+        runSeconds(7);
+        assertThat(linesWith("silent")).hasSize(DEVICES).doesNotHaveDuplicates();
+    }
+
+    private List<String> linesWith(String word) {
+        return lines.stream().filter(line -> line.startsWith(word)).toList();
+    }
+
+    private void beatFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            IntStream.range(0, DEVICES).forEach(device -> send("device " + device, HEARTBEAT));
+            runSeconds(1);
+        }
+    }
+
+    private void startWith(int earlierStages) {
+        jobs = spend -> job(earlierStages, spend);
+        begin();
+    }
+
+    private void begin() {
+        prepare = each -> {
+            pinnedLevel.ifPresent(each::pinFeatureLevel);
+            each.deployEach(machine -> new Cluster.Build(jobs.apply(machine.loop()::spend), "", _ -> {}), (_, _) -> {});
+            each.kafka().observe((partition, _, record) -> {
+                if (partition.topic().equals(OUT.topic())) {
+                    lines.add(text(record.value()) + " " + text(record.key()));
+                }
+            });
+        };
+        start(() -> jobs.apply(_ -> {}), 0);
+    }
+
+    private Job job(int earlierStages, LongConsumer spend) {
+        List<Job> stages = new ArrayList<>();
+        Stage.Builder<String, Long> next = Job.reading("in", Codecs.STRING, Codecs.LONG);
+        for (int stage = 0; stage < earlierStages; stage++) {
+            Output<String, Long> hop = Output.internal("hop-" + stage, Codecs.STRING, Codecs.LONG);
+            stages.add(next.writing(hop)
+                    .process(inStage(stage, spend, (key, wish, context) -> context.emit(hop, key, wish))));
+            next = Job.reading(hop);
+        }
+        stages.add(next.writing(OUT)
+                .onTimer((key, timer, context) -> {
+                    spend.accept(nanosPerTimer);
+                    onTimer(key, timer, context);
+                })
+                .process(inStage(earlierStages, spend, TimersAfterInputTest::onEvent)));
+        return stages.stream().reduce(Job::then).orElseThrow();
+    }
+
+    private KeyedFunction<String, Long> inStage(int stage, LongConsumer spend, KeyedFunction<String, Long> function) {
+        return stage > 0
+                ? function
+                : (key, wish, context) -> {
+                    spend.accept(nanosPerFirstCall);
+                    failIf(isFirstStageBroken);
+                    function.process(key, wish, context);
+                };
+    }
+
+    private static void onEvent(String key, long wish, Context context) {
+        Timers timers = context.timers();
+        if (wish == HEARTBEAT) {
+            timers.cancel(Timer.inProcessingTime(context.state(DUE).orElse(0L)).tagged("silent"));
+            context.state(DUE).set(timers.nowMillis() + QUIET_MILLIS);
+            timers.set(Timer.inProcessingTime(context.state(DUE).orElse(0L)).tagged("silent"));
+        } else if (wish == ECHO) {
+            context.emit(OUT, key, "echo");
+        } else if (wish == TIMER_AT_ONCE) {
+            timers.set(Timer.inProcessingTime(timers.nowMillis()).tagged("at once"));
+        } else if (wish == ENGINES_TIMER) {
+            timers.set(Timer.inProcessingTime(timers.nowMillis() + 2 * QUIET_MILLIS)
+                    .tagged(EngineTimers.OPERATOR_TAG_START));
+        } else {
+            timers.set(Timer.inProcessingTime(timers.nowMillis() + PERIOD_MILLIS)
+                    .tagged(wish == REPEAT_AT_A_RATE ? "rate" : "delay"));
+        }
+    }
+
+    private void onTimer(String key, Timer timer, Context context) {
+        failIf(timer.tag().equals(brokenTimer));
+        switch (timer.tag()) {
+            case "rate" ->
+                context.timers()
+                        .set(Timer.inProcessingTime(timer.atMillis() + PERIOD_MILLIS)
+                                .tagged("rate"));
+            case "delay" ->
+                context.timers()
+                        .set(Timer.inProcessingTime(context.timers().nowMillis() + PERIOD_MILLIS)
+                                .tagged("delay"));
+            case EngineTimers.OPERATOR_TAG_START -> context.emit(OUT, key, "engine");
+            default -> context.emit(OUT, key, timer.tag());
+        }
+    }
+
+    private static void failIf(boolean isBroken) {
+        if (isBroken) {
+            throw new IllegalStateException("the job is broken for now");
+        }
+    }
+}
