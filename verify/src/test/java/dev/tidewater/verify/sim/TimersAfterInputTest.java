@@ -203,6 +203,23 @@ class TimersAfterInputTest extends StagedTimes {
     }
 
     @Test
+    void aTimerThatIsSetForThePresentFiresBeforeAnEventThatWasStartedAhead() {
+        startWith(0);
+        nanosPerFirstCall = 2 * Timeline.MILLIS;
+
+        for (long wish : List.of(HEARTBEAT, TIMER_AT_ONCE, ECHO, TIMER_AT_ONCE, ECHO)) {
+            IntStream.range(0, DEVICES).forEach(device -> send("device " + device, wish));
+        }
+        runSeconds(3);
+
+        for (int device = 0; device < DEVICES; device++) {
+            String key = " device " + device;
+            assertThat(lines.stream().filter(line -> line.endsWith(key)))
+                    .containsExactly("at once" + key, "echo" + key, "at once" + key, "echo" + key);
+        }
+    }
+
+    @Test
     void aTimerThatIsPassedByOneThatWasDueWhenSetIsNotDeletedWithIt() {
         startWith(1);
         send("ann", HEARTBEAT);

@@ -54,7 +54,7 @@ public final class TimerClock {
     }
 
     private long nowOf(TimerSchedule schedule) {
-        return schedule.followsTable() ? schedule.nowMillis() : Math.max(turnMillis, schedule.dueWhenSetMillis());
+        return schedule.followsTable() ? schedule.nowMillis() : turnMillis;
     }
 
     private DueTimes timesOf(long inputMillis, long readMillis, long nowMillis) {

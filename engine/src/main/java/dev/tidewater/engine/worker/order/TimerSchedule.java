@@ -15,9 +15,6 @@ public interface TimerSchedule {
     /** Whether {@link #nowMillis} is the progress of a join's table, which moves with each record, and not the time of day. */
     boolean followsTable();
 
-    /** The time of the last timer that was due when it was set, if that was in this turn. */
-    long dueWhenSetMillis();
-
     /** False only if no timer goes before the next event. It never begins a load. */
     boolean mayBeDue(long watermark, DueTimes times, int eventHash);
 

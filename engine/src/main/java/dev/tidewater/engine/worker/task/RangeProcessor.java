@@ -165,7 +165,7 @@ public final class RangeProcessor {
             window.forgetLastEvent();
         }
         if (timers != null) {
-            timers.endTurn();
+            timers.endTurn(window.fixedTimes());
         }
         inputTime.endTurn();
         checkpoints.commitSoonIfAdvanced();

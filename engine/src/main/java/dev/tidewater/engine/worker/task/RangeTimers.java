@@ -51,14 +51,13 @@ final class RangeTimers implements TimerSchedule {
     private final Function<TimerFilter, TimerQueue> newQueue;
     private final TimeOfDay clock;
     private final @Nullable JoinInput join;
+    private final JustDueTimers justDue = new JustDueTimers();
     private final WriteSet writes = new WriteSet();
 
     private TimerQueue prompt;
 
     /** Null while every timer is prompt. */
     private @Nullable TimerQueue afterInput;
-
-    private long dueWhenSetMillis = Long.MIN_VALUE;
 
     /** The last of a row of timers of one grain and domain that have fired, and whose cells are yet to be deleted. */
     private @Nullable KeyedTimer lastFired;
@@ -121,13 +120,8 @@ final class RangeTimers implements TimerSchedule {
     }
 
     @Override
-    public long dueWhenSetMillis() {
-        return dueWhenSetMillis;
-    }
-
-    @Override
     public boolean mayBeDue(long watermark, DueTimes times, int eventHash) {
-        return isPending(watermark) || mayBeDueAnywhere(times) || mayBeDueBeside(eventHash, times);
+        return isPending(watermark) || mayBeDueAnywhere(times) || mayBeDueBeside(eventHash, times) || justDue.hasAnyOf(eventHash);
     }
 
     @Override
@@ -138,12 +132,10 @@ final class RangeTimers implements TimerSchedule {
         }
         // Asked even while the others are loading, so that a new owner waits for both domains at once.
         due = firstDueAnywhere(times);
-        if (isPending(watermark)) {
-            return Optional.empty();
-        }
-        return mayBeDueAnywhere(times) || !mayBeDueBeside(eventHash, times)
-                ? due
-                : prompt.firstDueBeside(eventHash, times.nowMillis());
+        if (isPending(watermark)) { return Optional.empty(); }
+        if (mayBeDueAnywhere(times) || eventHash == NO_EVENT) { return due; }
+        due = prompt.firstDueBeside(eventHash, times.nowMillis());
+        return mayBeDueBeside(eventHash, times) ? due : justDue.firstOf(eventHash);
     }
 
     @Override
@@ -201,7 +193,7 @@ final class RangeTimers implements TimerSchedule {
     /** Whether one of a key's timers may fire before an event of that key which has this watermark and these times. */
     boolean mayHaveDue(KeyHandle key, long watermark, DueTimes times) {
         return mayHaveEventTimeDue(key, watermark)
-                || mayHaveUpTo(prompt, key, times.nowMillis())
+                || justDue.hasAnyOf(key.hash()) || mayHaveUpTo(prompt, key, times.nowMillis())
                 || (afterInput != null && mayHaveUpTo(afterInput, key, times.inputMillis()));
     }
 
@@ -235,25 +227,22 @@ final class RangeTimers implements TimerSchedule {
     void write(KeyHandle key, TimerChanges ofOneCall, @Nullable DueTimes fixed) {
         if (!ofOneCall.isEmpty()) {
             long fixedMillis = fixed == null ? Long.MIN_VALUE : fixed.nowMillis();
-            ofOneCall.forEach((timer, set) ->
-                    write(key, timer, set, set ? valueOf(timer, ofOneCall, fixedMillis) : Optional.empty()));
+            ofOneCall.forEach((timer, set) -> {
+                Optional<TimerHold> hold = set && timer.atMillis() > fixedMillis ? ofOneCall.holdOf(timer) : Optional.empty();
+                boolean isDue = set && hold.isEmpty() && ofOneCall.wasDueWhenSet(timer);
+                write(key, timer, set, isDue && afterInput != null ? TimerHold.DUE_WHEN_SET : hold);
+                if (isDue) {
+                    justDue.add(key.hash(), new KeyedTimer(key.bytes(), timer));
+                }
+            });
         }
-    }
-
-    private Optional<TimerHold> valueOf(Timer timer, TimerChanges ofOneCall, long fixedMillis) {
-        Optional<TimerHold> hold = timer.atMillis() > fixedMillis ? ofOneCall.holdOf(timer) : Optional.empty();
-        if (hold.isPresent() || !ofOneCall.wasDueWhenSet(timer)) {
-            return hold;
-        }
-        dueWhenSetMillis = Math.max(dueWhenSetMillis, timer.atMillis());
-        return afterInput == null ? Optional.empty() : TimerHold.DUE_WHEN_SET;
     }
 
     /** Takes the timer that was first in its queue off the agenda. {@link #endTurn} must follow before the next commit is sealed. */
     void onFired(KeyHandle key, KeyedTimer timer) {
         int grain = KeyGroups.of(key.hash());
         Timer.Domain domain = timer.timer().domain();
-        onRemoved(domain, grain, timer.name());
+        onRemoved(domain, key.hash(), timer.name());
         if (domain == Timer.Domain.PROCESSING_TIME && hasPassedAnother(grain, timer.name())) {
             write(key, timer.timer(), false, Optional.empty());
             return;
@@ -270,9 +259,10 @@ final class RangeTimers implements TimerSchedule {
         }
     }
 
-    void endTurn() {
+    /** @param fixed those of the next event, if a call has fixed them */
+    void endTurn(@Nullable DueTimes fixed) {
         deleteFired();
-        dueWhenSetMillis = Long.MIN_VALUE;
+        justDue.forgetThrough(fixed == null ? Long.MAX_VALUE : fixed.nowMillis());
     }
 
     /** One range deletion serves for a whole row of timers, and spares each new owner reading past all that ever fired. */
@@ -300,7 +290,7 @@ final class RangeTimers implements TimerSchedule {
         writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
         addWrites(grain);
         if (!set) {
-            onRemoved(timer.domain(), grain, name);
+            onRemoved(timer.domain(), key.hash(), name);
         } else if (timer.domain() == Timer.Domain.EVENT_TIME) {
             eventTime.onSet(grain, name, hold);
         } else {
@@ -311,16 +301,18 @@ final class RangeTimers implements TimerSchedule {
         }
     }
 
-    private void onRemoved(Timer.Domain domain, int grain, byte[] name) {
+    private void onRemoved(Timer.Domain domain, int hash, byte[] name) {
+        int grain = KeyGroups.of(hash);
+        justDue.remove(hash, name);
         (domain == Timer.Domain.EVENT_TIME ? eventTime : prompt).onRemoved(grain, name);
         if (domain == Timer.Domain.PROCESSING_TIME && afterInput != null) {
             afterInput.onRemoved(grain, name);
         }
     }
 
-    /** Whether the other queue may have an earlier timer, which a deletion of the whole row would take too. */
+    /** Whether an earlier timer may be left, which a deletion of the whole row would take too. */
     private boolean hasPassedAnother(int grain, byte[] name) {
-        return afterInput != null && (afterInput.mayHaveBefore(grain, name) || prompt.mayHaveBefore(grain, name));
+        return prompt.mayHaveBefore(grain, name) || (afterInput != null && afterInput.mayHaveBefore(grain, name));
     }
 
     private boolean mayBeDueAnywhere(DueTimes times) {

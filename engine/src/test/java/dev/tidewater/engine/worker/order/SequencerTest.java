@@ -65,11 +65,6 @@ class SequencerTest {
         }
 
         @Override
-        public long dueWhenSetMillis() {
-            return Long.MIN_VALUE;
-        }
-
-        @Override
         public boolean mayBeDue(long bound, DueTimes times, int eventHash) {
             return areTimersLoading || firstDue(bound, times, eventHash).isPresent();
         }
