@@ -22,6 +22,7 @@ Merging the waiting rules came afterwards, and changed fingerprints, since askin
 
 ## Wrong guesses
 We expected the table by bytes to change a few fingerprints, since it remembers a key that the cache has evicted within a commit. No seed did that.
+We first had a held range show its hold whenever it waited for anything, even for its first read. The leader takes a stream's wait for its table as the moment to fix the table's ends, so two tests of backfills saw an empty table.
 Five seeds in 29 separate JVMs took 46 CPU-minutes, nearly all of it in the compiler. One JVM took 13.
 
 ## What the status shows now

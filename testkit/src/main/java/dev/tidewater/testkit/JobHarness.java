@@ -87,12 +87,7 @@ public final class JobHarness {
      * many records, and counts as one event to a {@link Disruption}. An event sees only the changes of a broadcast table that were sent before it.
      */
     public void atOnce(Runnable sends) {
-        change(() -> {
-            sends.run();
-            if (job.stages().stream().anyMatch(stage -> stage.tableLookup() != null)) {
-                cluster.loop().standStill(SourceTime.PROMPT_MILLIS + 1);
-            }
-        });
+        change(() -> gather(sends));
     }
 
     /**
@@ -106,9 +101,10 @@ public final class JobHarness {
         if (duration.isNegative()) {
             throw new IllegalArgumentException("a job cannot be stopped for " + duration);
         }
-        atOnce(() -> {
-            sends.run();
-            cluster.loop().setWallMillis(nowMillis() + duration.toMillis());
+        long endMillis = nowMillis() + duration.toMillis();
+        change(endMillis, () -> {
+            gather(sends);
+            cluster.loop().setWallMillis(endMillis);
         });
     }
 
@@ -232,7 +228,19 @@ public final class JobHarness {
         hasWaitingEvents = !isChange;
     }
 
+    private void gather(Runnable sends) {
+        sends.run();
+        if (job.stages().stream().anyMatch(stage -> stage.tableLookup() != null)) {
+            cluster.loop().standStill(SourceTime.PROMPT_MILLIS + 1);
+        }
+    }
+
     private void change(Runnable change) {
+        change(nowMillis(), change);
+    }
+
+    /** @param restartMillis the time at which the worker that follows a crash begins */
+    private void change(long restartMillis, Runnable change) {
         if (gathering) {
             change.run();
             return;
@@ -240,7 +248,6 @@ public final class JobHarness {
         if (disruption == Disruption.MOVE) {
             cluster.move();
         }
-        long beforeMillis = nowMillis();
         gathering = true;
         try {
             change.run();
@@ -249,7 +256,7 @@ public final class JobHarness {
             hasWaitingEvents = false;
         }
         if (disruption == Disruption.CRASH) {
-            cluster.crashAtNextCommit(beforeMillis);
+            cluster.crashAtNextCommit(restartMillis);
         }
         cluster.settle();
     }

@@ -33,9 +33,6 @@ public final class Sequencer {
     private DueTimes times = DueTimes.NONE;
     private Next last = Next.Idle.INSTANCE;
 
-    /** Whether the last answer is that of a hold, though the range has nothing to run. */
-    private boolean isHeldIdle;
-
     /**
      * @param timers null if its stage has none
      * @param holds each is asked before every turn, in this order
@@ -64,12 +61,11 @@ public final class Sequencer {
         for (Hold hold : holds) {
             Wait reason = hold.waitsFor();
             if (reason != null) {
-                last = Next.Waiting.of(reason);
-                isHeldIdle = !hasWork();
+                // A stream's tables are loaded up to their ends of the moment when it first says that it waits.
+ last = hasWork() ? Next.Waiting.of(reason) : Next.Idle.INSTANCE;
                 return false;
             }
         }
-        isHeldIdle = false;
         input.beginTurn();
         gate.beginTurn();
         return true;
@@ -98,16 +94,12 @@ public final class Sequencer {
         return timers != null && timers.mayBeDue(calls.watermark(), times, eventHash());
     }
 
-    /**
-     * The last answer, for the status. Asking changes nothing.
-     *
-     * @param otherwise what the range waits for if it has no call to make, such as its input or a commit
-     */
-    public Optional<Wait> waitsFor(Optional<Wait> otherwise) {
+    /** The last answer, for the status. Empty if it has no call to make. Asking changes nothing. */
+    public Optional<Wait> waitsFor() {
         return switch (last) {
-            case Next.Waiting(Wait reason) -> isHeldIdle ? otherwise.map(_ -> reason) : Optional.of(reason);
+            case Next.Waiting(Wait reason) -> Optional.of(reason);
             case Next.Call call when !input.isEmpty() -> Optional.of(call == Next.Call.TIMER ? Wait.TIMERS : Wait.TURN);
-            case Next.Call _, Next.Idle _ -> otherwise;
+            case Next.Call _, Next.Idle _ -> Optional.empty();
         };
     }
 

@@ -131,8 +131,7 @@ public final class RangeReporter {
     }
 
     Optional<Wait> waitsFor() {
-        return sequencer.waitsFor(
-                checkpoints.isAllCounted() ? input.waitsFor().or(this::waitOfTimers) : Optional.of(Wait.COMMIT));
+        return sequencer.waitsFor().or(() -> checkpoints.isAllCounted() ? input.waitsFor().or(this::waitOfTimers) : Optional.of(Wait.COMMIT));
     }
 
     private Optional<Wait> waitOfTimers() {

@@ -257,9 +257,10 @@ class SequencerTest {
         secondHold = Wait.TABLE;
         assertThat(sequencer.beginTurn()).isFalse();
         assertThat(status()).isEmpty();
-        assertThat(sequencer.waitsFor(Optional.of(Wait.INPUT))).contains(Wait.STORE);
 
         around.prompt.add(now());
+        assertThat(sequencer.beginTurn()).isFalse();
+        assertThat(status()).contains(Wait.STORE);
         firstHold = null;
         assertThat(sequencer.beginTurn()).isFalse();
         assertThat(status()).contains(Wait.TABLE);
@@ -343,7 +344,7 @@ class SequencerTest {
     }
 
     private Optional<Wait> status() {
-        return sequencer.waitsFor(Optional.empty());
+        return sequencer.waitsFor();
     }
 
     private void askIfOverdue() {
