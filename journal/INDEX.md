@@ -4,6 +4,7 @@
 
 ## Decisions
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
+- [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
 - [A Kafka voter with an empty disk](decisions/an-emptied-voter.md)
 - [What a miss costs the events around it](decisions/around-a-miss.md)
@@ -126,6 +127,7 @@
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
+- [Timers in processing time take their place among the events](decisions/timers-after-their-input.md)
 - [Timers that move with their range](decisions/timers.md)
 - [TLS between nodes, and who counts as one](decisions/tls.md)
 - [The settings of topics between stages](decisions/topics-between-stages.md)
@@ -576,6 +578,7 @@
 - [RC3. A backlog of large records in one partition took over three minutes](bugs/bug-RC3-slow-backlog-of-large-records.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
+- [RP7. After a stop, timers fired ahead of the events that would have cancelled them](bugs/bug-RP7-silence-after-a-stop.md)
 - [S1. Restarts while the store took no uploads left a range that no worker could load](bugs/bug-S1-unsaved-spans.md)
 - [S10. Values of a little over 1 MiB ran a worker out of memory after a failover](bugs/bug-S10-values-over-a-mebibyte.md)
 - [S2. An `Error` from a job's code killed every worker in turn](bugs/bug-S2-errors-kill-workers.md)
@@ -589,6 +592,7 @@
 - [SK2. After two elections, the failover of a machine that stays off waits though nothing was lost](bugs/bug-SK2-machine-that-stays-off-after-two-elections.md)
 - [SK3. A sound record could be rejected when only one broker knew of a growth](bugs/bug-SK3-sound-record-rejected-on-the-word-of-laggards.md)
 - [ST1. A spreadsheet's offsets were misread](bugs/bug-ST1-offsets-from-a-spreadsheet.md)
+- [ST1b. With repeating timers, a slightly full worker processed no event at all](bugs/bug-ST1b-starved-by-timers.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)

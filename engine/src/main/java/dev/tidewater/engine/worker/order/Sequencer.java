@@ -62,7 +62,7 @@ public final class Sequencer {
             Wait reason = hold.waitsFor();
             if (reason != null) {
                 // A stream's tables are loaded up to their ends of the moment when it first says that it waits.
- last = hasWork() ? Next.Waiting.of(reason) : Next.Idle.INSTANCE;
+                last = hasWork() ? Next.Waiting.of(reason) : Next.Idle.INSTANCE;
                 return false;
             }
         }

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.storage.cell.CellNames;
-import java.util.HashMap;
 import dev.tidewater.engine.time.KeyedTimer;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -30,13 +30,15 @@ final class JustDueTimers {
     }
 
     Optional<KeyedTimer> firstOf(int hash) {
-        return Optional.ofNullable(timers.get(hash)).map(ofKey -> ofKey.firstEntry().getValue());
+        return Optional.ofNullable(timers.get(hash))
+                .map(ofKey -> ofKey.firstEntry().getValue());
     }
 
     /** Says that every event from now on has at least this time of day. */
     void forgetThrough(long millis) {
         if (!timers.isEmpty()) {
-            timers.values().removeIf(ofKey -> ofKey.lastEntry().getValue().timer().atMillis() <= millis);
+            timers.values()
+                    .removeIf(ofKey -> ofKey.lastEntry().getValue().timer().atMillis() <= millis);
         }
     }
 }

@@ -131,7 +131,11 @@ public final class RangeReporter {
     }
 
     Optional<Wait> waitsFor() {
-        return sequencer.waitsFor().or(() -> checkpoints.isAllCounted() ? input.waitsFor().or(this::waitOfTimers) : Optional.of(Wait.COMMIT));
+        return sequencer
+                .waitsFor()
+                .or(() -> checkpoints.isAllCounted()
+                        ? input.waitsFor().or(this::waitOfTimers)
+                        : Optional.of(Wait.COMMIT));
     }
 
     private Optional<Wait> waitOfTimers() {

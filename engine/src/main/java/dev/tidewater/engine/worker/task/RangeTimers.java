@@ -121,7 +121,10 @@ final class RangeTimers implements TimerSchedule {
 
     @Override
     public boolean mayBeDue(long watermark, DueTimes times, int eventHash) {
-        return isPending(watermark) || mayBeDueAnywhere(times) || mayBeDueBeside(eventHash, times) || justDue.hasAnyOf(eventHash);
+        return isPending(watermark)
+                || mayBeDueAnywhere(times)
+                || mayBeDueBeside(eventHash, times)
+                || justDue.hasAnyOf(eventHash);
     }
 
     @Override
@@ -132,8 +135,12 @@ final class RangeTimers implements TimerSchedule {
         }
         // Asked even while the others are loading, so that a new owner waits for both domains at once.
         due = firstDueAnywhere(times);
-        if (isPending(watermark)) { return Optional.empty(); }
-        if (mayBeDueAnywhere(times) || eventHash == NO_EVENT) { return due; }
+        if (isPending(watermark)) {
+            return Optional.empty();
+        }
+        if (mayBeDueAnywhere(times) || eventHash == NO_EVENT) {
+            return due;
+        }
         due = prompt.firstDueBeside(eventHash, times.nowMillis());
         return mayBeDueBeside(eventHash, times) ? due : justDue.firstOf(eventHash);
     }
@@ -193,7 +200,8 @@ final class RangeTimers implements TimerSchedule {
     /** Whether one of a key's timers may fire before an event of that key which has this watermark and these times. */
     boolean mayHaveDue(KeyHandle key, long watermark, DueTimes times) {
         return mayHaveEventTimeDue(key, watermark)
-                || justDue.hasAnyOf(key.hash()) || mayHaveUpTo(prompt, key, times.nowMillis())
+                || justDue.hasAnyOf(key.hash())
+                || mayHaveUpTo(prompt, key, times.nowMillis())
                 || (afterInput != null && mayHaveUpTo(afterInput, key, times.inputMillis()));
     }
 
@@ -228,7 +236,8 @@ final class RangeTimers implements TimerSchedule {
         if (!ofOneCall.isEmpty()) {
             long fixedMillis = fixed == null ? Long.MIN_VALUE : fixed.nowMillis();
             ofOneCall.forEach((timer, set) -> {
-                Optional<TimerHold> hold = set && timer.atMillis() > fixedMillis ? ofOneCall.holdOf(timer) : Optional.empty();
+                Optional<TimerHold> hold =
+                        set && timer.atMillis() > fixedMillis ? ofOneCall.holdOf(timer) : Optional.empty();
                 boolean isDue = set && hold.isEmpty() && ofOneCall.wasDueWhenSet(timer);
                 write(key, timer, set, isDue && afterInput != null ? TimerHold.DUE_WHEN_SET : hold);
                 if (isDue) {

@@ -84,7 +84,9 @@ final class Rehearsal {
             if (set && timer.domain() == Timer.Domain.EVENT_TIME) {
                 firstEventTimerMillis = Math.min(firstEventTimerMillis, timer.atMillis());
             } else if (set) {
-                firstProcessingTimerMillis = Math.min(firstProcessingTimerMillis, call.timers().wasDueWhenSet(timer) ? Long.MIN_VALUE : timer.atMillis());
+                firstProcessingTimerMillis = Math.min(
+                        firstProcessingTimerMillis,
+                        call.timers().wasDueWhenSet(timer) ? Long.MIN_VALUE : timer.atMillis());
             }
         });
         callsWithoutMiss = pending.hasMissed ? 0 : callsWithoutMiss + 1;
