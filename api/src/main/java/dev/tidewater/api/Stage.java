@@ -189,7 +189,7 @@ public final class Stage<K, V> {
 
     /** Whether a function of the job may set timers in it. Those in processing time wait for the input; see {@link Timers}. */
     public boolean hasJobsTimers() {
-        return parts.hasJobsTimers;
+        return parts.hasJobsTimers && parts.onTimer != null;
     }
 
     /** Whether an erasure must cancel timers that run a function of the job. A window's find no state, and do nothing. */

@@ -353,9 +353,7 @@ class BroadcastBacklogTest extends StagedPrices {
             price("key", "2");
         });
 
-        assertThat(problems()).isEmpty();
-        assertThat(laterResults()).hasSize(2).endsWith(2L);
-        KnownBug.expectFailure("KN4b", "[2L, 2L]", () -> assertHealthyWith(1L, 2L));
+        assertHealthyWith(1L, 2L);
     }
 
     @ParameterizedTest
