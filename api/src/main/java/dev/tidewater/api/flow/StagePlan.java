@@ -11,6 +11,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.Combiner;
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.ArrayList;
@@ -225,6 +226,7 @@ final class StagePlan<K, V> {
     }
 
     Stage<?, ?> build() {
+        builder.usingKeysFor(keyUse());
         if (passesLateOn && !hasLateFunction) {
             hasLateFunction = true;
             builder.onLate((key, value, context) -> input.accept(key, value, new LateCall(context)));
@@ -271,6 +273,16 @@ final class StagePlan<K, V> {
             }
         }
         return settings();
+    }
+
+    private KeyUse keyUse() {
+        if (operators.stream()
+                .anyMatch(placed -> placed.operator() instanceof Processing<K, ?, ?> own && own.handlesTimers())) {
+            return KeyUse.TIMERS_AMONG_EVENTS;
+        }
+        Stage<?, ?> own = settings();
+        boolean hasOwnLateFunction = own.onLate().size() > (hasLateFunction ? 1 : 0);
+        return operators.isEmpty() && own.states().isEmpty() && !hasOwnLateFunction ? KeyUse.NONE : KeyUse.STATE;
     }
 
     /** This waits until the stage is whole, since until then what its author has declared cannot be told from the operators'. */

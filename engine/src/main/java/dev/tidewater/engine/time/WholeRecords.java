@@ -6,12 +6,14 @@ import dev.tidewater.api.Header;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,22 @@ public final class WholeRecords {
                 PreloadOffsets.kafkaOffset(offset),
                 records.timestamps()[index],
                 headers);
+    }
+
+    /** The record must have a key. */
+    public static SentRecord asSent(Partition partition, Records records, int index, int call) {
+        long offset = records.offsets()[index];
+        int key = records.keyStarts()[index];
+        int value = records.valueStarts()[index];
+        int valueLength = records.valueLengths()[index];
+        return new SentRecord(
+                PreloadOffsets.kafkaPartition(partition.index(), offset),
+                PreloadOffsets.kafkaOffset(offset),
+                records.timestamps()[index],
+                OutputRecords.headersOf(records, index, OutputRecords.MAX_INPUT_HEADERS),
+                Arrays.copyOfRange(records.data(), key, key + records.keyLengths()[index]),
+                valueLength < 0 ? null : Arrays.copyOfRange(records.data(), value, value + valueLength),
+                call);
     }
 
     /** A null value is left to the codec here, as in any output. */

@@ -21,6 +21,7 @@ import dev.tidewater.engine.storage.savepoint.SavedCells;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.storage.schema.KeySchemaId;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.TimerHold;
@@ -66,7 +67,9 @@ final class Export {
             out.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)
                     .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
                     .setRootValueSeparator(null);
-            new Export(savepoint, job.filter(it -> canDecode(it, savepoint)), out).writeAll(new SavedCells(store));
+            KeyLayouts layouts = KeyLayouts.of(savepoint.writers(), false);
+            Optional<Job> codecs = job.map(it -> layouts.applyTo(it, List.of())).filter(it -> canDecode(it, savepoint));
+            new Export(savepoint, codecs, out).writeAll(new SavedCells(store));
         }
     }
 
@@ -121,6 +124,7 @@ final class Export {
         }
         ExportedRulings.write(savepoint, out);
         ExportedSkips.write(savepoint, out);
+        ExportedKeys.write(savepoint, out);
         end();
         for (Checkpoint part : savepoint.parts()) {
             Savepoint.Place place = savepoint.placeOf(part);
