@@ -22,6 +22,8 @@ The sections below are a guide by topic. [The index](INDEX.md) is complete, and 
 - [Placement](decisions/placement.md)
 - [Binding a batch to its connection and its leader](decisions/bound-batches.md)
 - [Stating a rule where no answer can be known](decisions/what-the-job-cannot-know.md)
+- [Timers in processing time take their place among the events](decisions/timers-after-their-input.md)
+- [A range in three parts](decisions/a-range-in-three-parts.md)
 - [Feature levels](decisions/feature-levels.md)
 - [Going on past a stalled output partition](decisions/stalled-outputs.md)
 - [What a failover asks of the outputs](decisions/failover-cost.md)

@@ -29,7 +29,7 @@ We built one design. The others were rejected by argument, and have no figures.
 | | Move the clock on | Other keys' timers would then go before events that have already made requests. `JustDueTimers` keeps such a timer for its own key instead. |
 
 ## What it costs
-MEASURED
+A million timers fell due at once on two workers that shared four cores of a very busy machine. The builds ran in turn. All had fired after 5.3, 4.5 and 4.5 s before the change, and after 4.5, 5.6 and 5.8 s with it.
 
 ## What remains
 - A range that has only one key group can still be starved by timers at a fixed rate, if they alone need all its time.
@@ -38,3 +38,4 @@ MEASURED
 
 ## Wrong guesses
 The simulator's checker of marks took every record without a key for a watermark, and failed 118 of 120 seeds on the new mark.
+A timer from `JustDueTimers` was first given its event's time of day. Where the clock had stepped back, its call then saw a time before its own, in 2 of 50 seeds of `JITTERY_ALARMS`.

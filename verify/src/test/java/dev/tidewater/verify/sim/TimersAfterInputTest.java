@@ -202,13 +202,17 @@ class TimersAfterInputTest extends StagedTimes {
         assertThat(lines).containsExactly("at once ann", "echo ann", "at once ann", "echo ann", "silent ann");
     }
 
-    @Test
-    void aTimerThatIsSetForThePresentFiresBeforeAnEventThatWasStartedAhead() {
+    /** The time of day moves on within a turn, or each call takes a whole turn. */
+    @ParameterizedTest
+    @ValueSource(longs = {200_000, 2_000_000})
+    void aTimerThatIsSetForThePresentFiresBeforeAnEventThatWasReadEarlier(long nanosPerCall) {
         startWith(0);
-        nanosPerFirstCall = 2 * Timeline.MILLIS;
+        nanosPerFirstCall = nanosPerCall;
 
-        for (long wish : List.of(HEARTBEAT, TIMER_AT_ONCE, ECHO, TIMER_AT_ONCE, ECHO)) {
-            IntStream.range(0, DEVICES).forEach(device -> send("device " + device, wish));
+        for (int device = 0; device < DEVICES; device++) {
+            for (long wish : List.of(HEARTBEAT, TIMER_AT_ONCE, ECHO, TIMER_AT_ONCE, ECHO)) {
+                send("device " + device, wish);
+            }
         }
         runSeconds(3);
 

@@ -181,9 +181,10 @@ final class CallWindow implements StartedCalls {
         PendingCall pending = calls.of(due);
         boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
+        long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, due, times);
         running.enter(partition, due);
         Outcome outcome = running.leave(
-                pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, times.nowMillis()));
+                pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
         if (foresight != null && outcome instanceof Outcome.Asks) {
             foresight.onTimerAsked();
         }

@@ -170,7 +170,8 @@ final class PendingCalls {
             frozenTimes = Objects.requireNonNullElse(fixedTimes(), times);
             processingTimers++;
         }
-        PendingCall pending = add(key, new OfTimer(timer, times.nowMillis()), Watermark.of(watermark), timerShare);
+        long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, timer, times);
+ PendingCall pending = add(key, new OfTimer(timer, nowMillis), Watermark.of(watermark), timerShare);
         byTimer.put(timer, pending);
         timerShare.addKeyBytes(unusualBytesOf(timer));
         return pending;
