@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -94,9 +95,11 @@ public final class ConfirmedEnds implements InputProgress {
         }
         for (Source each : sources) {
             int partition = each.input().range().partition();
+            long position = each.input().position();
             ports.log().confirmPosition(layout.source(partition), answer -> {
                 openQuestions--;
-                if (answer instanceof Result.Ok<Position>(Position end)) {
+                if (answer instanceof Result.Ok<Position>(Position end)
+                        && !hasLostItsTail(each.input(), position, end)) {
                     each.ends.add(end.offset(), askedMillis);
                     windows.onConfirmed(partition, end, askedMillis);
                     onAnswer.run();
@@ -109,6 +112,11 @@ public final class ConfirmedEnds implements InputProgress {
 
     public RecordWindows windows() {
         return windows;
+    }
+
+    /** If so, its position is past ends whose records it has not read. */
+    private static boolean hasLostItsTail(InputQueue input, long positionBefore, Position end) {
+        return end.offset() < positionBefore || input.reading() == RangeStatus.Reading.TRUNCATED;
     }
 
     @Override

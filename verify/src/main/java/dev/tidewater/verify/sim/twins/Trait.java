@@ -5,7 +5,7 @@ import dev.tidewater.verify.sim.twins.Traffic.Senders;
 import java.util.Optional;
 
 /**
- * A meeting of operators and traffic that chance seldom brings about, so each has its share of the seeds.
+ * A meeting of operators with traffic or faults that chance seldom brings about, so each has its share of the seeds.
  * {@code simulate --job TWINS --trait NAME} gives one of them all the seeds, even if it is exempt.
  */
 public enum Trait {
@@ -28,7 +28,10 @@ public enum Trait {
     LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION,
     LATE_USES_WITH_A_TIME_TO_LIVE,
     TIMERS_IN_PROCESSING_TIME,
-    LEVEL_RAISED_MIDWAY;
+    LEVEL_RAISED_MIDWAY,
+    NODES_THAT_STALL,
+    NODES_WITH_WRONG_CLOCKS,
+    LOST_TICKS;
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
@@ -46,12 +49,6 @@ public enum Trait {
 
                     case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
                     case JOIN_WITH_HELD_CHANGES -> "KN1a";
-
-                    case LATE_USES_IN_A_NEW_PARTITION -> "ER1";
-                    case LATE_USES_OF_MOVED_KEYS -> "LX3";
-                    case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
-
-                    case LATE_RATES_AFTER_A_GROWTH -> "ER1";
 
                     default -> null;
                 });
@@ -112,7 +109,10 @@ public enum Trait {
                 traffic.allowsLateness() && recipe.has(Step::givesUpdates, Trait::hasFunctionBehindAKeyBy);
             case LATE_USES_WITH_A_TIME_TO_LIVE -> traffic.allowsLateness() && recipe.has(Step.EXPIRING_STATE);
             case TIMERS_IN_PROCESSING_TIME -> recipe.has(Step.WATCHDOG);
-            case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && (looksUp || joins);
+            case NODES_THAT_STALL -> recipe.troubles() == Troubles.Kind.STALLS && recipe.goesByArrival();
+            case NODES_WITH_WRONG_CLOCKS -> recipe.troubles() == Troubles.Kind.WRONG_CLOCKS && recipe.goesByArrival();
+            case LOST_TICKS -> recipe.troubles() == Troubles.Kind.LOST_TICKS;
+            case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && recipe.goesByArrival();
         };
     }
 
