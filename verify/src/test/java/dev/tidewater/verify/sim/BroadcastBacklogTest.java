@@ -9,7 +9,6 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import java.util.ArrayList;

@@ -183,8 +183,8 @@ final class CallWindow implements StartedCalls {
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
         long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, due, times);
         running.enter(partition, due);
-        Outcome outcome = running.leave(
-                pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
+        Outcome outcome =
+                running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
         if (foresight != null && outcome instanceof Outcome.Asks) {
             foresight.onTimerAsked();
         }

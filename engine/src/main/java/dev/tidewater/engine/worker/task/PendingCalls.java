@@ -171,7 +171,7 @@ final class PendingCalls {
             processingTimers++;
         }
         long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, timer, times);
- PendingCall pending = add(key, new OfTimer(timer, nowMillis), Watermark.of(watermark), timerShare);
+        PendingCall pending = add(key, new OfTimer(timer, nowMillis), Watermark.of(watermark), timerShare);
         byTimer.put(timer, pending);
         timerShare.addKeyBytes(unusualBytesOf(timer));
         return pending;

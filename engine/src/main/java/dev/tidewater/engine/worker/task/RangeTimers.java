@@ -199,7 +199,9 @@ final class RangeTimers implements TimerSchedule {
 
     /** The time of day at which a timer was found due. For one that was due when it was set, that can be later than its event's. */
     long foundDueMillis(KeyHandle key, KeyedTimer timer, DueTimes times) {
-        return justDue.hasAnyOf(key.hash()) ? Math.max(times.nowMillis(), timer.timer().atMillis()) : times.nowMillis();
+        return justDue.hasAnyOf(key.hash())
+                ? Math.max(times.nowMillis(), timer.timer().atMillis())
+                : times.nowMillis();
     }
 
     /** Whether one of a key's timers may fire before an event of that key which has this watermark and these times. */
