@@ -28,6 +28,7 @@ final class StageParts<K, V> implements Cloneable {
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
     boolean erasesFunctionsTimers;
+    boolean hasOnlyOperatorsTimers;
     boolean readsVersions;
 
     KeyLayout keyLayout = KeyLayout.SENDERS_BYTES;

@@ -15,6 +15,7 @@ public interface StartedCalls {
     /** Event-time timers up to this go before the next event. */
     long watermark();
 
-    /** Processing-time timers up to this go before the next event. It is the argument, unless a call has fixed another time. */
-    long nowMillis(long wallMillis);
+    /** Those of the next event, or null if no call has fixed them. */
+    @Nullable
+    DueTimes fixedTimes();
 }

@@ -71,7 +71,7 @@ final class Rehearsal {
         return last == pending.earlier
                 && version == pending.key.version
                 && firstEventTimerMillis > pending.watermark.atMost()
-                && firstProcessingTimerMillis > ((OfEvent) pending.work).nowMillis()
+                && firstProcessingTimerMillis > ((OfEvent) pending.work).times().nowMillis()
                 && callsWithoutMiss < MAX_CALLS_WITHOUT_MISS
                 && writes.bytes() < MAX_WRITE_BYTES;
     }
@@ -84,7 +84,9 @@ final class Rehearsal {
             if (set && timer.domain() == Timer.Domain.EVENT_TIME) {
                 firstEventTimerMillis = Math.min(firstEventTimerMillis, timer.atMillis());
             } else if (set) {
-                firstProcessingTimerMillis = Math.min(firstProcessingTimerMillis, timer.atMillis());
+                firstProcessingTimerMillis = Math.min(
+                        firstProcessingTimerMillis,
+                        call.timers().wasDueWhenSet(timer) ? Long.MIN_VALUE : timer.atMillis());
             }
         });
         callsWithoutMiss = pending.hasMissed ? 0 : callsWithoutMiss + 1;
