@@ -9,7 +9,6 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.Timer;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import java.util.ArrayList;
@@ -353,9 +352,7 @@ class BroadcastBacklogTest extends StagedPrices {
             price("key", "2");
         });
 
-        assertThat(problems()).isEmpty();
-        assertThat(laterResults()).hasSize(2).endsWith(2L);
-        KnownBug.expectFailure("KN4b", "[2L, 2L]", () -> assertHealthyWith(1L, 2L));
+        assertHealthyWith(1L, 2L);
     }
 
     @ParameterizedTest
