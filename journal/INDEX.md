@@ -265,7 +265,8 @@
 - [CL13. Two spellings of a key had two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
 - [CL14. An output's keys moved if somebody else registered their new schema](bugs/bug-CL14-key-id-registered-by-others.md)
 - [CL15. The Connect example turned a NULL into its column's default](bugs/bug-CL15-connect-null-as-default.md)
-- [CL16. A join can keep the older row of two spellings](bugs/bug-CL16-two-spellings-of-a-row.md)
+- [CL16. A join could keep the older row of two spellings](bugs/bug-CL16-two-spellings-of-a-row.md)
+- [CL17. A join by arrival took two spellings of a key for one sender](bugs/bug-CL17-two-spellings-taken-for-one-sender.md)
 - [CL2. With named ids, a key's state started afresh under a second id](bugs/bug-CL2-named-ids-split-a-key.md)
 - [CL3. Protobuf values were cut to the job's types](bugs/bug-CL3-protobuf-cut-to-fit.md)
 - [CL4. Avro read text as a decimal's bytes](bugs/bug-CL4-avro-unit-on-one-side.md)

@@ -98,7 +98,9 @@ record Route<K, V>(
 
     /** Whether they come from that same key of one input, whose senders can write it in different bytes, and so to several partitions. */
     boolean mergesSpellings() {
-        return feeds.size() == 1 && feeds.get(0).keepsKey() && feeds.get(0).stage().mergesSpellings();
+        return feeds.size() == 1
+                && feeds.get(0).keepsKey()
+                && feeds.get(0).stage().mergesSpellings();
     }
 
     List<String> senders() {

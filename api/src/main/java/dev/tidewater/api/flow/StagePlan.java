@@ -1,7 +1,7 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.Codec;
 import dev.tidewater.api.BadRecordException;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.OnFailure;

@@ -74,7 +74,8 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     }
 
     /** Lets the engine choose the version of the row that a record sees. */
-    TableLookup<K, Either<V, Optional<T>>> asLookup(TableLookup.Sides sides, boolean keepsArrivalOrder, boolean hasSpellings) {
+    TableLookup<K, Either<V, Optional<T>>> asLookup(
+            TableLookup.Sides sides, boolean keepsArrivalOrder, boolean hasSpellings) {
         return new TableLookup<>() {
             @Override
             public TableLookup.Sides sides() {

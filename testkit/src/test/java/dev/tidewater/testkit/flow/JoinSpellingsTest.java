@@ -92,13 +92,15 @@ class JoinSpellingsTest {
     @ParameterizedTest
     @EnumSource
     void rowsThatBuildOnEachOtherEndOnTheLastToArrive(Disruption disruption) {
-        start(disruption, pipeline -> join(
-                events(pipeline, JSON),
-                pipeline.from(Job.reading("rows", JSON, Codecs.STRING))
-                        .byKey()
-                        .reduce("all", String::concat)
-                        .byKey()
-                        .asTable()));
+        start(
+                disruption,
+                pipeline -> join(
+                        events(pipeline, JSON),
+                        pipeline.from(Job.reading("rows", JSON, Codecs.STRING))
+                                .byKey()
+                                .reduce("all", String::concat)
+                                .byKey()
+                                .asTable()));
 
         harness.atOnce(() -> {
             send("rows", OWN, "x", -60_000);
@@ -114,7 +116,9 @@ class JoinSpellingsTest {
     void aTopicThatHoldsBothSidesEndsOnTheNewerRow(Disruption disruption) {
         start(disruption, pipeline -> {
             Flow<Meter, String> both = pipeline.from(Job.reading("events", JSON, Codecs.STRING));
-            join(both.filter("use"::equals).byKey(), both.filter(value -> !value.equals("use")).byKey().asTable());
+            join(
+                    both.filter("use"::equals).byKey(),
+                    both.filter(value -> !value.equals("use")).byKey().asTable());
         });
 
         harness.atOnce(() -> {
@@ -138,7 +142,11 @@ class JoinSpellingsTest {
 
     private boolean hasNote(int site) {
         ValueSpec<byte[]> note = new ValueSpec<>("\1join.spelling", Codecs.BYTES);
-        return harness.state("joined", new Meter(site, 0), states -> states.state(note).get()) != null;
+        return harness.state(
+                        "joined",
+                        new Meter(site, 0),
+                        states -> states.state(note).get())
+                != null;
     }
 
     private void assertEachMeterGives(String result) {

@@ -132,8 +132,8 @@ class SpellingsOfARowTest extends StagedCounts {
 
     private void writeStampedEarly(String topic, List<String> keys, @Nullable String value, long ageMillis) {
         for (String key : keys) {
-            Entry record = new Entry(
-                    Codecs.STRING.encode(key), value == null ? null : Codecs.STRING.encode(value), List.of());
+            Entry record =
+                    new Entry(Codecs.STRING.encode(key), value == null ? null : Codecs.STRING.encode(value), List.of());
             cluster.kafka()
                     .partitions(topic)
                     .get(scenario.partitionOf(key, PARTITIONS))

@@ -171,7 +171,12 @@ public final class JobCall<K, V>
         }
         this.stage = stage;
         this.lookups = new CallLookups(stage);
-        this.marker = new SourceMarker(job, stage, () -> features.has(Feature.LATE_TURNS), joins.needOfOrigins(stage), joins.needOfSpellings(stage));
+        this.marker = new SourceMarker(
+                job,
+                stage,
+                () -> features.has(Feature.LATE_TURNS),
+                joins.needOfOrigins(stage),
+                joins.needOfSpellings(stage));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -183,7 +188,11 @@ public final class JobCall<K, V>
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
-        this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, () -> features.has(Feature.SPELLED_ROWS), this), lookups);
+        this.joinCall = new JoinCall<>(
+                joins,
+                number,
+                new AlignedJoin<>(stage, hasEventTime, () -> features.has(Feature.SPELLED_ROWS), this),
+                lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 

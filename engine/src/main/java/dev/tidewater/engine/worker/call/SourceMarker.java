@@ -28,7 +28,12 @@ final class SourceMarker {
     /** Null unless the stage marks the events of a stream. */
     private final @Nullable EventTime<?> time;
 
-    SourceMarker(Job job, Stage<?, ?> stage, BooleanSupplier mayMarkChanges, BooleanSupplier needsOrigins, BooleanSupplier needsSpellings) {
+    SourceMarker(
+            Job job,
+            Stage<?, ?> stage,
+            BooleanSupplier mayMarkChanges,
+            BooleanSupplier needsOrigins,
+            BooleanSupplier needsSpellings) {
         this.needsSpellings = needsSpellings;
         EventTime<?> own = stage.eventTime();
         this.stage = stage;
@@ -73,7 +78,10 @@ final class SourceMarker {
 
     /** An event's key has no order unless it chooses its partition, and a broker's stamps keep that order by themselves. */
     private boolean needsOriginsOf(Records records) {
-        return needsSpellings.getAsBoolean() || (stage.partitioner() != Partitioner.NONE && !records.areStampedByBroker() && needsOrigins.getAsBoolean());
+        return needsSpellings.getAsBoolean()
+                || (stage.partitioner() != Partitioner.NONE
+                        && !records.areStampedByBroker()
+                        && needsOrigins.getAsBoolean());
     }
 
     private Optional<SourceMark> markAt(SourcePlace place, long metMillis, Records records, int index) {

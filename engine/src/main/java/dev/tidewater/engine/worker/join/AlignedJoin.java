@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.function.BooleanSupplier;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +61,9 @@ public final class AlignedJoin<K, V> {
                 : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
         if (isChange) {
             Optional<RowSpellings> spellings = lookup.hasRowsWithSeveralSpellings() && notesSpellings.getAsBoolean()
-                    ? RowSpellings.of(context, input.onThisClock(Envelope.sourceOf(records, index), true, summary.lastDueMillis()))
+                    ? RowSpellings.of(
+                            context,
+                            input.onThisClock(Envelope.sourceOf(records, index), true, summary.lastDueMillis()))
                     : Optional.empty();
             if (spellings.isPresent() && spellings.get().isOvertaken(input.rule())) {
                 spellings.get().placeInHistory(Arrays.copyOfRange(records.data(), start, end));
@@ -90,7 +92,8 @@ public final class AlignedJoin<K, V> {
             case JOIN, DROP, DEAD_LETTER -> release(timer.number());
             case WATERMARK -> Optional.empty();
             case SETTLE -> {
-                if (input == null || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
+                if (input == null
+                        || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
                     RowSpellings.onSettled(context, timer.atMillis());
                 }
                 yield Optional.empty();

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.Objects;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
@@ -23,6 +22,7 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -123,7 +123,8 @@ public final class Joins {
     public BooleanSupplier needOfSpellings(Stage<?, ?> input) {
         boolean isNeeded = job.stages().stream()
                 .flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
-                .anyMatch(lookup -> lookup.hasRowsWithSeveralSpellings() && leadsTo(lookup.sides().table(), input));
+                .anyMatch(lookup -> lookup.hasRowsWithSeveralSpellings()
+                        && leadsTo(lookup.sides().table(), input));
         return () -> isNeeded && topology.has(Feature.SPELLED_ROWS);
     }
 
@@ -233,7 +234,9 @@ public final class Joins {
                 && lookup.isChange(value, 0, value.length);
         long startMillis = loadStartMillis[involved.readerOf(output)];
         // RowSpellings needs the stamp that the change may lose here. Nothing else in a join reads a change's time.
-        long millis = isLoaded && Objects.requireNonNull(lookup).hasRowsWithSeveralSpellings() ? source.stampMillis() : timestampMillis;
+        long millis = isLoaded && Objects.requireNonNull(lookup).hasRowsWithSeveralSpellings()
+                ? source.stampMillis()
+                : timestampMillis;
         return Envelope.ofEvent(millis, isLoaded ? source.inLoadSince(startMillis) : source, value);
     }
 
