@@ -11,7 +11,9 @@ import dev.tidewater.codecs.JsonCodec;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -98,22 +100,112 @@ class KeySpellingsIT {
         }
     }
 
+    @Test
+    void aRekeyedStageGainsTimersInEventTimeOnlyByTheWayThatItsRefusalNames() throws Exception {
+        try (TestCluster first = new TestCluster(directory.resolve("first"));
+                TestCluster second = new TestCluster(directory.resolve("second"))) {
+            StockKafka kafka = up(first, "--partitions=1", "--spares=0", "--unflushed");
+            send(kafka, OWN);
+            awaitTotals(kafka, "out", 1, 1);
+
+            assertThat(first.runCold("upgrade", "--dry-run").succeeds()).contains("meters.as-sent");
+            assertThat(first.runCold("upgrade", "--param=timers=yes").failsInOneLine())
+                    .contains("inTimeOrder()", "\"checked\"");
+
+            Path export = exportOf(first);
+            Files.writeString(
+                    export, Files.readString(export).replace("\"meters\":\"rekeyed\"", "\"meters\":\"checked\""));
+            Path offsets = Files.writeString(directory.resolve("offsets.csv"), "meters,0," + METERS + "\n");
+            importing(
+                            export,
+                            "--id=again",
+                            "--partitions=1",
+                            "--start=" + offsets,
+                            "--bootstrap=" + kafka.bootstrap(),
+                            "--param=timers=yes")
+                    .succeeds();
+            upAgain(second, kafka, "--partitions=1", "--param=timers=yes");
+            send(kafka, OWN);
+            awaitTotals(kafka, "again", 2, 2);
+        }
+    }
+
+    @Test
+    void anOperatorsWordDoesNotStrandImportedState() throws Exception {
+        try (TestCluster first = new TestCluster(directory.resolve("first"));
+                TestCluster second = new TestCluster(directory.resolve("second"))) {
+            importingWithTimers(stateOfOne(false), "--id=checked").succeeds();
+            StockKafka kafka = up(
+                    first,
+                    "--from-savepoint=checked",
+                    "--partitions=3",
+                    "--spares=0",
+                    "--unflushed",
+                    "--param=timers=yes");
+            send(kafka, OTHER);
+            first.awaitStatus(status -> status.problems().toString().contains("key_bytes"));
+
+            assertThat(first.runCold("upgrade", "--same-key-bytes=meters").failsInOneLine())
+                    .contains("were imported", "key_bytes");
+            assertThat(importingWithTimers(stateOfOne(false), "--id=refused", "--same-key-bytes=meters")
+                            .failsInOneLine())
+                    .contains("key_bytes");
+
+            importingWithTimers(stateOfOne(true), "--id=again", "--same-key-bytes=meters")
+                    .succeeds();
+            upAgain(second, kafka, "--partitions=3", "--param=timers=yes");
+            awaitTotals(kafka, "again", 2, 2);
+        }
+    }
+
+    /** Gives each meter the total 1. */
+    private Path stateOfOne(boolean hasSendersBytes) throws Exception {
+        String line = "{\"type\":\"value\",\"stage\":\"meters\",\"key\":%s,%s\"state\":\"total\",\"value\":1}\n";
+        String lines = IntStream.range(0, METERS)
+                .mapToObj(OTHER::formatted)
+                .map(key -> line.formatted(
+                        key,
+                        hasSendersBytes
+                                ? "\"key_bytes\":\"" + Base64.getEncoder().encodeToString(key.getBytes(UTF_8)) + "\","
+                                : ""))
+                .collect(Collectors.joining());
+        return Files.writeString(directory.resolve("ones.jsonl"), lines);
+    }
+
     private void goOnFromAnExport(TestCluster first, TestCluster second, StockKafka kafka) throws Exception {
+        importing(exportOf(first), "--id=again", "--partitions=3", "--start=exported")
+                .succeeds();
+        upAgain(second, kafka, "--partitions=3");
+    }
+
+    private Path exportOf(TestCluster cluster) throws Exception {
         String taken =
-                first.run("savepoint", "take").succeeds().lines().toList().getLast();
-        Path export = Files.writeString(
+                cluster.run("savepoint", "take").succeeds().lines().toList().getLast();
+        return Files.writeString(
                 directory.resolve("state.jsonl"),
                 Run.tidewater(withCode("savepoint", "export", taken)).succeeds());
-        Run.tidewater(withCode("savepoint", "import", export, "--partitions=3", "--start=exported", "--id=again"))
-                .succeeds();
-        up(
-                second,
+    }
+
+    private Run importing(Path file, Object... options) {
+        return Run.tidewater(withCode(Stream.concat(Stream.of("savepoint", "import", file), Stream.of(options))
+                .toArray()));
+    }
+
+    private Run importingWithTimers(Path file, String... options) {
+        return importing(
+                file,
+                Stream.concat(Stream.of("--partitions=3", "--start=earliest", "--param=timers=yes"), Stream.of(options))
+                        .toArray());
+    }
+
+    private void upAgain(TestCluster cluster, StockKafka kafka, String... options) {
+        Stream<String> own = Stream.of(
                 "--bootstrap=" + kafka.bootstrap(),
                 "--from-savepoint=again",
                 "--name=again",
                 "--param=out=again",
-                "--partitions=3",
                 "--spares=0");
+        up(cluster, Stream.concat(own, Stream.of(options)).toArray());
     }
 
     private StockKafka up(TestCluster cluster, Object... options) {

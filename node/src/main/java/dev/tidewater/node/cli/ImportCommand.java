@@ -171,7 +171,7 @@ final class ImportCommand implements Runnable {
         }
         LoadedJob loaded = Jobs.load(code.toChoice(Optional.empty(), keyBytes.addTo(Inheritance.NONE)), Path.of(""));
         ExportFiles given = new ExportFiles(files, Set.copyOf(undeclared));
-        LoadedJob job = KeyLayouts.matterTo(loaded.job()) ? loaded.laidOutBy(given.keyLayouts()) : loaded;
+        LoadedJob job = KeyLayouts.matterTo(loaded.job()) ? layOut(loaded, given) : loaded;
         Import.Plan plan = plan(job);
         Import.Source source = generator == null ? given : GeneratedState.load(generator, job.loader(), arguments);
         long startNanos = System.nanoTime();
@@ -193,6 +193,19 @@ final class ImportCommand implements Runnable {
         } catch (IOException | KafkaSetupException e) {
             throw new ProblemException("the import failed: " + e, e);
         }
+    }
+
+    private LoadedJob layOut(LoadedJob loaded, ExportFiles given) {
+        KeyLayouts layouts = given.keyLayouts();
+        Set<String> vouchedFor = layouts.onlyVouchedFor(
+                loaded.job(), loaded.choice().inheritance().stageOptions().vouchedStages());
+        if (generator != null && !vouchedFor.isEmpty()) {
+            throw new ProblemException(
+                    "a generator's keys are spelt by the job's codec, so a sender that spells otherwise would find"
+                            + " none of their state. Leave out --same-key-bytes, or import files that have the senders' \"key_bytes\"");
+        }
+        given.requireKeyBytesFor(vouchedFor);
+        return loaded.laidOutBy(layouts);
     }
 
     private Savepoint write(

@@ -82,10 +82,13 @@ public final class Services {
     public static KafkaCheck.Findings checkKafka(
             KafkaAccess access, LoadedJob loaded, OptionalInt partitions, OptionalInt replicas) {
         requireReachable(access);
-        Job job = KeyLayouts.matterTo(loaded.job())
-                ? loaded.laidOutBy(keyLayoutsOf(loaded.topics(), access)).job()
-                : loaded.job();
-        return KafkaCheck.run(access.clientConfig(), loaded.topics(), job, partitions, replicas);
+        return KafkaCheck.run(
+                access.clientConfig(), loaded.topics(), laidOut(loaded, access).job(), partitions, replicas);
+    }
+
+    /** The job with the stages that its nodes would give it. */
+    public static LoadedJob laidOut(LoadedJob loaded, KafkaAccess access) {
+        return KeyLayouts.matterTo(loaded.job()) ? loaded.laidOutBy(keyLayoutsOf(loaded.topics(), access)) : loaded;
     }
 
     /** Those of a new job, unless a control log shows others. The check itself says why one cannot be read. */

@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
@@ -36,7 +37,7 @@ final class EarlierWriters {
                 .distinct()
                 .sorted()
                 .toList();
-        JobSchema own = new JobSchema(importing.stages(), abandoned, true).withPrints(importing.prints());
+        JobSchema own = new JobSchema(asImported(importing, stages), abandoned, true).withPrints(importing.prints());
         Set<Place> kept = new HashSet<>();
         for (StageLayout stage : stages) {
             requireSameSides(own, exported, stage.stage().name());
@@ -68,6 +69,17 @@ final class EarlierWriters {
             throw refusal(obstacle.get());
         }
         return Stream.concat(writers.stream().filter(writer -> !writer.equals(own)), Stream.of(own))
+                .toList();
+    }
+
+    private static List<StageSchema> asImported(JobSchema importing, Collection<StageLayout> stages) {
+        List<String> withKeys = stages.stream()
+                .map(StageLayout::stage)
+                .filter(stage -> stage.keyUse() != KeyUse.NONE)
+                .map(stage -> stage.name())
+                .toList();
+        return importing.stages().stream()
+                .map(stage -> withKeys.contains(stage.name()) ? stage.imported() : stage)
                 .toList();
     }
 
@@ -133,7 +145,8 @@ final class EarlierWriters {
                                     .toList(),
                             stage.keyFields(),
                             stage.sides(),
-                            stage.checksKeys()))
+                            stage.checksKeys(),
+                            stage.hasImportedKeys()))
                     .toList();
             laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields()).withPrints(own.prints()));
         }

@@ -3,6 +3,7 @@ package dev.tidewater.node.local;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.protocol.problem.JobProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.document.UpgradePreview;
@@ -89,7 +90,7 @@ public final class LocalCluster {
             Blueprint blueprint = record.blueprint();
             LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
             KafkaAccess kafka = blueprint.security().accessTo(record, directory);
-            Optional<UpgradeCheck> check = check(blueprint.job(), loaded);
+            Optional<UpgradeCheck> check = check(blueprint.job(), Services.laidOut(loaded, kafka), kafka);
             Optional<UpgradePreview> previewed = check.map(it -> it.preview(kafka));
             Optional<UpgradePreview> ofGraph = previewed.filter(UpgradePreview::changesGraph);
             // Otherwise the job judges, since it knows all the code that it has had, and can list every option that is
@@ -129,15 +130,18 @@ public final class LocalCluster {
         ClusterRecord record = directory.read();
         Blueprint blueprint = record.blueprint();
         LoadedJob loaded = Jobs.load(choice.over(blueprint.job()), directory.root());
-        return new UpgradeCheck(Jobs.load(blueprint.job(), directory.root()).code(), loaded)
-                .preview(blueprint.security().accessTo(record, directory));
+        KafkaAccess kafka = blueprint.security().accessTo(record, directory);
+        return new UpgradeCheck(codeOf(blueprint.job(), kafka), Services.laidOut(loaded, kafka)).preview(kafka);
+    }
+
+    private Code codeOf(JobChoice running, KafkaAccess kafka) {
+        return Services.laidOut(Jobs.load(running, directory.root()), kafka).code();
     }
 
     /** Empty if the running code cannot be loaded any more. The job then judges the new code alone. */
-    private Optional<UpgradeCheck> check(JobChoice running, LoadedJob next) {
+    private Optional<UpgradeCheck> check(JobChoice running, LoadedJob next, KafkaAccess kafka) {
         try {
-            return Optional.of(
-                    new UpgradeCheck(Jobs.load(running, directory.root()).code(), next));
+            return Optional.of(new UpgradeCheck(codeOf(running, kafka), next));
         } catch (ProblemException _) {
             return Optional.empty();
         }

@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.GraphDiff;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.storage.schema.Lineage;
 import dev.tidewater.node.document.UpgradePreview;
 import dev.tidewater.node.security.KafkaAccess;
@@ -22,7 +23,7 @@ record UpgradeCheck(Code running, LoadedJob next) {
         GraphDiff diff = diff(starts);
         GraphDiff.Parts parts = diff.parts();
         JobSchema schema = next.code().schema();
-        Optional<String> refusal = diff.obstacle(options.drops())
+        Optional<String> refusal = diff.obstacle(KeyLayouts.withFronts(options.drops()))
                 .or(() -> misplacedStart(starts, diff))
                 .or(() -> starts.doubtAbout(next.job().stages().stream()
                         .filter(stage -> !diff.isKept(stage.name()))

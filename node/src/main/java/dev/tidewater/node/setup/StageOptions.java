@@ -37,7 +37,7 @@ public record StageOptions(
         return new StageOptions(graphVersion, drops, starts, Optional.of(stages).filter(names -> !names.isEmpty()));
     }
 
-    List<String> vouchedStages() {
+    public List<String> vouchedStages() {
         return sameKeyBytes.orElse(List.of());
     }
 

@@ -80,6 +80,7 @@ public final class ExportFiles implements Import.Source {
     private final ExportedSkips skips = new ExportedSkips();
 
     private @Nullable ExportedRanges ranges;
+    private Set<String> needingKeyBytes = Set.of();
 
     /** Whether some cell has the offset that an export gives each. An import has no other use for it. */
     private volatile boolean exported;
@@ -109,6 +110,11 @@ public final class ExportFiles implements Import.Source {
             }
         }
         return KeyLayouts.OF_NEW_JOB;
+    }
+
+    /** Says that these stages go by their senders' bytes, which nothing but a line can tell. */
+    public void requireKeyBytesFor(Set<String> stages) {
+        needingKeyBytes = stages;
     }
 
     /** Where the files' ranges say to start. It must be asked for before they are read, and can be used after. */
@@ -274,6 +280,7 @@ public final class ExportFiles implements Import.Source {
                 }
                 StageLayout stage = into.stage(line.text("stage"));
                 byte[] key = stage.asStored(bytesOf(line, "key", stage.stage().keyCodec()));
+                requireKeyBytes(stage.stage().name(), line, key);
                 int partition = stage.partitionOf(key);
                 if (into.takes(stage, partition, key)) {
                     Optional<Cell> cell = type.equals("timer")
@@ -410,6 +417,14 @@ public final class ExportFiles implements Import.Source {
             throw new IllegalArgumentException("a list has no position " + position);
         }
         return Codecs.LONG.encode(position);
+    }
+
+    private void requireKeyBytes(String stage, ExportLine line, byte[] key) {
+        if (needingKeyBytes.contains(stage) && !ExactJson.wereGiven(line.fields(), "key", key)) {
+            throw new IllegalArgumentException("with --same-key-bytes, stage " + stage
+                    + " finds its state by the senders' bytes, which may not be those of the job's codec."
+                    + " Give them in base64 as \"key_bytes\", or leave that option out");
+        }
     }
 
     private byte[] bytesOf(ExportLine line, String field, Codec<?> codec) {

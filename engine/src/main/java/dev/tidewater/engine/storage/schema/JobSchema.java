@@ -45,6 +45,7 @@ public record JobSchema(
      * @param keyFields those of its keys, if the job's own codec writes them and describes them
      * @param sides which stages feed which side, if its records are those of a join
      * @param checksKeys whether its layout is {@link KeyLayout#CHECKED}. A stage that is re-keyed shows that by its front
+     * @param hasImportedKeys whether it is checked, and an import has stored its keys as the job's codec spells them
      */
     public record StageSchema(
             @Field(1) String name,
@@ -54,7 +55,8 @@ public record JobSchema(
             @Field(5) List<StateSchema> states,
             @Field(value = 6, optional = true) String keyFields,
             @Field(value = 7, optional = true) String sides,
-            @Field(value = 950, optional = true) boolean checksKeys) {
+            @Field(value = 950, optional = true) boolean checksKeys,
+            @Field(value = 930, optional = true) boolean hasImportedKeys) {
         public StageSchema(
                 String name,
                 String wiring,
@@ -63,7 +65,7 @@ public record JobSchema(
                 List<StateSchema> states,
                 String keyFields,
                 String sides) {
-            this(name, wiring, keyFormat, records, states, keyFields, sides, false);
+            this(name, wiring, keyFormat, records, states, keyFields, sides, false, false);
         }
 
         /** What it would have been on another topic. */
@@ -71,7 +73,13 @@ public record JobSchema(
             String moved = topic.map(
                             other -> SOURCE.matcher(wiring).replaceFirst("reads " + other + " partitioned by $2"))
                     .orElse(wiring);
-            return new StageSchema(name, moved, keyFormat, records, states, keyFields, sides, checksKeys);
+            return new StageSchema(
+                    name, moved, keyFormat, records, states, keyFields, sides, checksKeys, hasImportedKeys);
+        }
+
+        /** As an import writes it. */
+        public StageSchema imported() {
+            return new StageSchema(name, wiring, keyFormat, records, states, keyFields, sides, checksKeys, checksKeys);
         }
 
         /** What it would have been with an onTimer(...) that it never used. */
@@ -84,7 +92,8 @@ public record JobSchema(
                     states,
                     keyFields,
                     sides,
-                    checksKeys);
+                    checksKeys,
+                    hasImportedKeys);
         }
     }
 
@@ -345,7 +354,8 @@ public record JobSchema(
                             was.map(StageSchema::states).orElse(List.of()),
                             was.orElse(next).keyFields(),
                             next.sides(),
-                            was.orElse(next).checksKeys());
+                            was.orElse(next).checksKeys(),
+                            was.filter(StageSchema::hasImportedKeys).isPresent());
                 })
                 .toList();
         List<CodecPrint> kept = prints.stream()
@@ -439,7 +449,8 @@ public record JobSchema(
                         .toList(),
                 stage.isInternal() ? fieldsOf(stage.keyCodec()) : "",
                 stage.isInternal() ? sidesOf(stage.valueCodec()) : "",
-                stage.keyLayout() == KeyLayout.CHECKED);
+                stage.keyLayout() == KeyLayout.CHECKED,
+                false);
     }
 
     private static StateSchema describe(Stage<?, ?> stage, StateSpec spec) {

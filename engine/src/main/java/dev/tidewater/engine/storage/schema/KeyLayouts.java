@@ -8,8 +8,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -18,10 +20,15 @@ import java.util.stream.Stream;
  *
  * @param recorded by the name of each stage that has begun
  * @param choosesForOthers whether any other stage starts empty and gets the layout that suits it. If not, it goes by the senders' bytes
+ * @param withImportedKeys the checked stages whose stored keys an import has spelt, and no sender
  */
-public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthers) {
+public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthers, Set<String> withImportedKeys) {
     public static final KeyLayouts OF_NEW_JOB = new KeyLayouts(Map.of(), true);
     public static final KeyLayouts ALL_BY_BYTES = new KeyLayouts(Map.of(), false);
+
+    public KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthers) {
+        this(recorded, choosesForOthers, Set.of());
+    }
 
     /** If not, the job is the same under any record, and nobody need look for one. */
     public static boolean matterTo(Job job) {
@@ -36,12 +43,17 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
     public static KeyLayouts of(List<JobSchema> writers, boolean choosesForOthers) {
         List<JobSchema.StageSchema> stages =
                 writers.stream().flatMap(writer -> writer.stages().stream()).toList();
-        return of(
+        KeyLayouts layouts = of(
                 stages.stream().map(JobSchema.StageSchema::name).distinct().toList(),
                 name -> stages.stream()
                         .anyMatch(it -> it.name().equals(name) && it.records().isPresent()),
                 name -> stages.stream().allMatch(it -> !it.name().equals(name) || it.checksKeys()),
                 choosesForOthers);
+        Set<String> imported = stages.stream()
+                .filter(stage -> stage.hasImportedKeys() && layouts.recorded.get(stage.name()) == KeyLayout.CHECKED)
+                .map(JobSchema.StageSchema::name)
+                .collect(Collectors.toSet());
+        return new KeyLayouts(layouts.recorded, choosesForOthers, imported);
     }
 
     public static KeyLayouts of(
@@ -67,7 +79,7 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
     /**
      * @param job as its author built it
      * @param vouchedFor the stages of which an operator has said that all senders write a key in the same bytes
-     * @throws IllegalArgumentException if a stage is to be re-keyed, and its codec cannot write keys
+     * @throws IllegalArgumentException if a stage is to be re-keyed and cannot be, or the operator's word would strand its state
      */
     public Job applyTo(Job job, Collection<String> vouchedFor) {
         return matterTo(job) ? job.withKeyLayouts(stage -> layoutOf(stage, vouchedFor.contains(stage.name()))) : job;
@@ -76,7 +88,15 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
     private KeyLayout layoutOf(Stage<?, ?> stage, boolean isVouchedFor) {
         Optional<KeyLayout> own = Optional.ofNullable(recorded.get(stage.name()));
         if (own.equals(Optional.of(KeyLayout.REKEYED))) {
+            requireNoTimersAmongEvents(stage);
             return KeyLayout.REKEYED;
+        }
+        if (isVouchedFor && withImportedKeys.contains(stage.name())) {
+            throw new IllegalArgumentException(
+                    ("the keys of stage %s were imported as the job's codec spells them, so with --same-key-bytes a sender that spells otherwise"
+                                    + " would find none of their state. Leave that option out. If your senders do spell otherwise, import the state"
+                                    + " again with it, and give each line its senders' bytes as \"key_bytes\"")
+                            .formatted(stage.name()));
         }
         if (isVouchedFor || !stage.hasKeysWithSeveralSpellings()) {
             return KeyLayout.SENDERS_BYTES;
@@ -84,13 +104,35 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
         return own.orElseGet(() -> choosesForOthers ? chooseFor(stage) : KeyLayout.SENDERS_BYTES);
     }
 
-    /**
-     * Behind an internal topic, timing decides whether a timer in event time fires before an event, so a function that can tell stays where
-     * that order is fixed. A stage with no state has nothing to gain, and is checked in case an upgrade gives it some.
-     */
+    /** The stages for which only an operator's word has chosen the senders' bytes. */
+    public Set<String> onlyVouchedFor(Job job, Collection<String> vouchedFor) {
+        return job.stages().stream()
+                .filter(Stage::hasKeysWithSeveralSpellings)
+                .map(Stage::name)
+                .filter(vouchedFor::contains)
+                .filter(stage ->
+                        recorded.containsKey(stage) ? recorded.get(stage) == KeyLayout.CHECKED : choosesForOthers)
+                .collect(Collectors.toSet());
+    }
+
+    /** Behind an internal topic, timing decides whether a timer in event time fires before an event. Such a function can tell. */
+    private static boolean hasTimersAmongEvents(Stage<?, ?> stage) {
+        return stage.keyUse() == KeyUse.TIMERS_AMONG_EVENTS && stage.eventTime() != null;
+    }
+
+    private static void requireNoTimersAmongEvents(Stage<?, ?> stage) {
+        if (hasTimersAmongEvents(stage)) {
+            throw new IllegalArgumentException(
+                    ("stage %1$s is re-keyed, and this code gives it event time and a function with timers. In a backlog an event could then pass a timer"
+                                    + " that is due. Put inTimeOrder() before the function. Or export a savepoint with the old code, change \"%1$s\":\"rekeyed\""
+                                    + " to \"%1$s\":\"checked\" in its first line, and import that with this code and a file of the offsets")
+                            .formatted(stage.name()));
+        }
+    }
+
+    /** A stage with no state has nothing to gain, and is checked in case an upgrade gives it some. */
     private static KeyLayout chooseFor(Stage<?, ?> stage) {
-        if (stage.keyUse() == KeyUse.NONE
-                || (stage.keyUse() == KeyUse.TIMERS_AMONG_EVENTS && stage.eventTime() != null)) {
+        if (stage.keyUse() == KeyUse.NONE || hasTimersAmongEvents(stage)) {
             return KeyLayout.CHECKED;
         }
         try {

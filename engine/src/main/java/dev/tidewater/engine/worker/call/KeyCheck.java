@@ -20,8 +20,9 @@ final class KeyCheck {
     static RuntimeException refusal(Stage<?, ?> stage) {
         return new IllegalStateException(
                 ("its key is not spelt as the job's codec would write it, and stage %s finds state by the sender's bytes."
-                                + " If all senders write a key in the same bytes, upgrade to the same jar with --same-key-bytes %s."
-                                + " If not, the state belongs behind keyBy(...), with inTimeOrder() for a function that has timers")
+                                + " If every sender that the topic has had writes a key in the same bytes, upgrade to the same jar with --same-key-bytes %s."
+                                + " If the state was imported, import it again with that option and the senders' \"key_bytes\" instead."
+                                + " If senders differ, the state belongs behind keyBy(...), with inTimeOrder() for a function that has timers")
                         .formatted(stage.name(), CallSite.quoted(stage.name())));
     }
 }
