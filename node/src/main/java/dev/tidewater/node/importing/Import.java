@@ -2,6 +2,7 @@ package dev.tidewater.node.importing;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Slice;
@@ -217,13 +218,23 @@ public final class Import {
         lanes.submit(lane, () -> work.accept(writers.get(lane)));
     }
 
-    /** Whether the source is an export of a job that has read a table, or has given state to a stage that would keep its rows. */
+    /** Whether the source is an export of a job that has read a table, or has given state that the table's changes would have made. */
     private boolean bringsRowsOf(Stage<?, ?> table, Source source) {
-        return source.writers().stream().anyMatch(writer -> writer.stageNames().contains(table.name()))
+        return source.writers().stream()
+                        .flatMap(writer -> writer.stageNames().stream())
+                        .anyMatch(name ->
+                                table.name().equals(name) || table.name().equals(KeyLayout.frontOf(name)))
+                || leadsToState(table);
+    }
+
+    /** A table's changes go no further than a stage that only keeps them as rows. */
+    private boolean leadsToState(Stage<?, ?> stage) {
+        return stagesWithState.contains(stage.name())
                 || plan.job().stages().stream()
-                        .filter(stage -> stage.equals(table)
-                                || plan.job().sendersTo(stage).contains(table))
-                        .anyMatch(stage -> stagesWithState.contains(stage.name()));
+                        .filter(reader -> plan.job().sendersTo(reader).contains(stage))
+                        .anyMatch(reader -> reader.takesOnlyRowsFrom(stage)
+                                ? stagesWithState.contains(reader.name())
+                                : leadsToState(reader));
     }
 
     private Savepoint finish(Source source, StartPositions start) {

@@ -556,6 +556,37 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void latestAlsoPassesOverATableWhoseChangesHaveReachedALaterStagesState() throws IOException {
+        Output<String, String> counted = Output.internal("f", Codecs.STRING, Codecs.STRING);
+        Job authors = Job.reading("in", Codecs.STRING, Codecs.STRING)
+                .process((_, _, _) -> {})
+                .then(Job.reading("other", JsonCodec.of(Plain.class), Codecs.STRING)
+                        .takingTombstones()
+                        .writing(counted)
+                        .process((_, _, _) -> {}))
+                .then(Job.reading(counted)
+                        .keeping(new ValueSpec<>("bill", Codecs.LONG))
+                        .process((_, _, _) -> {}));
+        Job rekeyed = KeyLayouts.OF_NEW_JOB.applyTo(authors, List.of());
+
+        assertThat(startOfOther(rekeyed, "")).isEqualTo(2);
+        assertThat(startOfOther(rekeyed, cell("1").replace("\"in\"", "\"f\""))).isEqualTo(9);
+    }
+
+    @Test
+    void latestStillLoadsATableIfOnlyAStageBehindItsJoinHasState() throws IOException {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in"))
+                .byKey()
+                .joinAsOf("g", pipeline.table(timed("other")), (value, _) -> value)
+                .byKey(Codecs.STRING)
+                .<String>process("f", (_, _, _, _) -> {})
+                .to(OUT);
+
+        assertThat(startOfOther(pipeline.job(), timer("a"))).isEqualTo(2);
+    }
+
+    @Test
     void latestIsRefusedForAStreamThatAlsoMakesATable() {
         Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .process((_, _, _) -> {})
@@ -627,7 +658,7 @@ class ImportedFieldsTest {
                 Map.of(),
                 Long.MIN_VALUE,
                 false,
-                Map.of("other", Map.of(0, 2L)));
+                Map.of(job.stages().get(1).name(), Map.of(0, 2L)));
         return write(job, lines, Set.of(), _ -> latest).partsOf(1, 0).getFirst().offset();
     }
 
