@@ -22,9 +22,13 @@ Its clients send the subject of the topic. Where subjects are named after record
 ## Fix
 - A codec learns its topic through `Codec.forInput`, for keys, values and broadcast tables, and keeps its schemas by topic.
 - `IdSearch` tries the subject in `withSubject`, the topic's, and the two that are named after the job's record. An answer counts only if it is of that subject, which a server that does not say so is asked separately. Then comes the id alone, as before.
-- A subject that the job may not read is passed over, unless the registry lists several contexts. The record then waits.
+- A subject that the job may not read is passed over, unless the registry lists several contexts or forbids the list. The record then waits.
+- The id alone is not taken if one of those subjects lies in another context.
 - A reference is fetched from its schema's context.
 - An output registers its references in its subject's context. It takes an id from another context only if a reader of its subject would be led to that schema, and refers to a version from there by its full subject.
+
+An outside test of the first fix misread 12 Wh twice more. An id that reached its context 3 s after its first record was taken from the default context, and kept. And a 403 for the list of contexts was taken for "none".
+A subject's very first schema that comes late still looks like a sender with a subject of its own in the default context. Name the context if schemas are linked with a delay.
 
 Sending the topic's subject and no more was the first idea. It would still misread the other two naming strategies, and would stop a job that has a context in its URL and uses one of them.
 

@@ -249,7 +249,7 @@ public final class HttpSchemaRegistry extends SchemaRegistry {
         return answer.path(field).intValue();
     }
 
-    private static String pathOf(String subject) {
+    static String pathOf(String subject) {
         return "/subjects/" + URLEncoder.encode(subject, UTF_8).replace("+", "%20");
     }
 }

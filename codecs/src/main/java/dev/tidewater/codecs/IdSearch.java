@@ -15,10 +15,12 @@ import java.util.Set;
  *
  * <p>Asked for an id with a subject, Confluent's server answers from whichever context has that id under that subject. If none has, it
  * answers from the default context, or not at all. So an answer counts only if it is of the subject that was asked for. The last resort
- * is the id alone, which means the default context, or the one in the registry's URL.
+ * is the id alone, which means the default context, or the one in the registry's URL. It is not taken if the senders' subject lies
+ * in another context, which may be about to get the id.
  */
 record IdSearch(RegistryRequests requests, int id) {
     static final int NO_SUCH_SCHEMA = 40403;
+    private static final Set<Integer> NO_SUCH_SUBJECT_OR_VERSION = Set.of(40401, 40402);
 
     /** @param subject one that has the schema, as far as the registry tells */
     record Found(JsonNode answer, Subject subject) {}
@@ -36,10 +38,15 @@ record IdSearch(RegistryRequests requests, int id) {
                 refusal = refusal.or(() -> Optional.of(e));
             }
         }
-        if (refusal.isPresent() && list("/contexts").orElse(List.of()).size() > 1) {
+        if (refusal.isPresent() && mayHaveSeveralContexts()) {
             throw new IOException(refusal.get().getMessage()
-                    + ". The registry has several contexts, so let the job read that subject, or name the senders' subject or"
+                    + ". The registry may have several contexts, so let the job read that subject, or name the senders' subject or"
                     + " context with withSubject(...)");
+        }
+        for (String subject : subjects) {
+            if (liesInAnotherContext(subject)) {
+                return Optional.empty();
+            }
         }
         return requests.send(path(""), null, Set.of(NO_SUCH_SCHEMA)).map(answer -> new Found(answer, Subject.of("")));
     }
@@ -60,6 +67,33 @@ record IdSearch(RegistryRequests requests, int id) {
                 .filter(wanted::covers)
                 .findFirst()
                 .map(owner -> new Found(answer.get(), owner));
+    }
+
+    private boolean mayHaveSeveralContexts() throws IOException {
+        try {
+            JsonNode contexts = requests.send("/contexts", null);
+            return contexts.isArray() && contexts.size() > 1;
+        } catch (RegistryRequests.RefusedException e) {
+            return e.isForbidden();
+        } catch (RegistryRequests.HungUpException e) {
+            return false;
+        }
+    }
+
+    /** The registry looks for a subject in the default context first, and then in the others. */
+    private boolean liesInAnotherContext(String subject) throws IOException {
+        try {
+            return !requests.namesContext()
+                    && requests.send(
+                                    HttpSchemaRegistry.pathOf(subject) + "/versions/latest",
+                                    null,
+                                    NO_SUCH_SUBJECT_OR_VERSION)
+                            .map(latest -> Subject.of(latest.path("subject").asText()))
+                            .filter(owner -> !owner.context().isEmpty())
+                            .isPresent();
+        } catch (RegistryRequests.RefusedException | RegistryRequests.HungUpException e) {
+            return false;
+        }
     }
 
     /** Empty if the registry does not serve that. */

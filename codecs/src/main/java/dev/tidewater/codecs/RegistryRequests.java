@@ -39,8 +39,16 @@ final class RegistryRequests {
     static final class RefusedException extends IOException {
         private static final long serialVersionUID = 1L;
 
-        RefusedException(String message) {
+        private final boolean isForbidden;
+
+        RefusedException(String message, boolean isForbidden) {
             super(message);
+            this.isForbidden = isForbidden;
+        }
+
+        /** Whether the job lacks a right. Otherwise the server lacks the request. */
+        boolean isForbidden() {
+            return isForbidden;
         }
     }
 
@@ -126,7 +134,9 @@ final class RegistryRequests {
             throw new HungUpException(failure);
         }
         boolean isRefused = !statuses.isEmpty() && REFUSALS.containsAll(statuses);
-        throw isRefused ? new RefusedException(failure) : new IOException(failure);
+        throw isRefused
+                ? new RefusedException(failure, statuses.contains(HttpURLConnection.HTTP_FORBIDDEN))
+                : new IOException(failure);
     }
 
     private Answer exchange(String url, @Nullable JsonNode body) throws IOException {

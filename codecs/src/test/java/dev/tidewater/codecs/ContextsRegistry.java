@@ -31,7 +31,9 @@ final class ContextsRegistry implements AutoCloseable {
         }
     }
 
+    /** Subjects and paths. */
     final Set<String> forbidden = ConcurrentHashMap.newKeySet();
+
     private final List<Version> versions = new CopyOnWriteArrayList<>();
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final boolean isOld;
@@ -103,7 +105,7 @@ final class ContextsRegistry implements AutoCloseable {
                 bySubject(subject, parts, JSON.readTree(exchange.getRequestBody()))
                         .map(it -> describe(it, true));
         };
-        int status = forbidden.contains(subject) ? 403 : found.isPresent() ? 200 : 404;
+        int status = forbidden.contains(subject) || forbidden.contains(path) ? 403 : found.isPresent() ? 200 : 404;
         byte[] body = JSON.writeValueAsBytes(
                 status == 200
                         ? found.orElseThrow()
@@ -127,7 +129,7 @@ final class ContextsRegistry implements AutoCloseable {
         return switch (parts.length) {
             case 3 -> search(subject, it -> it.schema().equals(body));
             case 4 -> Optional.of(add(subject, body));
-            default -> search(subject, it -> parts[4].equals("" + it.number()));
+            default -> search(subject, it -> parts[4].equals("latest") || parts[4].equals("" + it.number()));
         };
     }
 

@@ -121,6 +121,36 @@ class RegistryContextsTest {
     }
 
     @Test
+    void aForbiddenSubjectIsNotPassedOverIfTheContextsAreForbiddenToo() {
+        server.forbidden.addAll(List.of("in-value", "/contexts"));
+        server.add("other-value", SWAPPED);
+        server.add(":.linked:in-value", RIGHT);
+        Codec<GenericRecord> values = stageOf("in", codec).valueCodec();
+
+        patiently()
+                .untilAsserted(
+                        () -> assertThatThrownBy(() -> decode(values, 1)).hasMessageContaining("several contexts"));
+        assertThat(read(stageOf("in", codec.withSubject("other-value")).valueCodec(), 1))
+                .isEqualTo(230L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anIdThatReachesItsContextLateIsWaitedFor(boolean isSubjectNamed) {
+        server.add("other-value", RIGHT);
+        server.add("other-value", SWAPPED);
+        server.add(":.linked:in-value", SWAPPED);
+        Codec<GenericRecord> values = stageOf("in", isSubjectNamed ? codec.withSubject(":.linked:in-value") : codec)
+                .valueCodec();
+        patiently()
+                .untilAsserted(() -> assertThatThrownBy(() -> decode(values, 2)).hasMessageContaining("no such id"));
+
+        server.add(":.linked:in-value", RIGHT);
+
+        assertThat(read(values, 2)).isEqualTo(12L);
+    }
+
+    @Test
     void anOutputTakesAnIdOfAnotherContextOnlyIfItsReadersWouldFindThatSchema() throws IOException {
         SchemaText own = new SchemaText(SchemaRegistry.Type.AVRO, RIGHT);
         server.add("out-value", SWAPPED);
