@@ -38,12 +38,12 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
     }
 
     /** See {@link EngineTimers}. Their tags begin with no printable ASCII character, so most names need not be decoded. */
-    public static boolean isEngines(byte[] name) {
-        ByteReader in = new ByteReader(name, KEY_AT, name.length - KEY_AT);
+    public static boolean isEngines(byte[] name, int length) {
+ ByteReader in = new ByteReader(name, KEY_AT, length - KEY_AT);
         in.skip(in.readVarInt());
         return in.remaining() > 0
                 && name[in.position()] < ' '
-                && EngineTimers.include(named(name).timer());
+                && EngineTimers.include(named(Arrays.copyOf(name, length)).timer());
     }
 
     public static boolean isOfKey(byte[] name, byte[] key) {

@@ -36,6 +36,7 @@ public final class ChangedCells {
     /** The commits that have calls of this range and do not count yet, oldest first. */
     private final Deque<Uncounted> uncounted = new ArrayDeque<>();
 
+    private @Nullable Uncounted newest;
     private @Nullable TouchedKeys spare;
     private ByteWriter groups = new ByteWriter(256);
     private CellWriter cells = new CellWriter();
@@ -49,7 +50,7 @@ public final class ChangedCells {
     /** Adds one call's writes. */
     public void add(KeyHandle key, WriteSet writes) {
         TouchedKeys keys = touchedNow();
-        int slot = keys.add(key);
+        int entry = keys.add(key);
         boolean wasHolding = key.isHolding();
         int heldBytes = writes.leaveWith(key);
         if (heldBytes >= 0 && !wasHolding) {
@@ -57,17 +58,17 @@ public final class ChangedCells {
             draft.reserve(heldBytes + key.bytes().length);
         }
         if (heldBytes < 0 && !writes.isEmpty()) {
-            keys.setGroupAt(slot, write(key, writes, keys.groupAt(slot)));
+            keys.setGroupAt(entry, write(key, writes, keys.groupAt(entry)));
         }
     }
 
     /** Adds the records that the same call emitted. An upsert may overwrite the key's last. */
     public void addOutputs(KeyHandle key, List<Emitted> emitted) {
         TouchedKeys keys = touchedNow();
-        int slot = keys.add(key);
-        long upsert = draft.addOutputs(key.bytes(), emitted, keys.upsertAt(slot));
+        int entry = keys.add(key);
+        long upsert = draft.addOutputs(key.bytes(), emitted, keys.upsertAt(entry));
         // A key that has not written is not known to be hot.
-        keys.setUpsertAt(slot, keys.groupAt(slot) >= 0 || key.isHolding() ? upsert : draft.settle(upsert));
+        keys.setUpsertAt(entry, keys.groupAt(entry) >= 0 || key.isHolding() ? upsert : draft.settle(upsert));
     }
 
     /** Whether a key has already written in this commit, and there is room to set aside for what it leaves unencoded. */
@@ -119,21 +120,23 @@ public final class ChangedCells {
     }
 
     private TouchedKeys touchedNow() {
-        if (!isDraftTouched()) {
-            uncounted.add(new Uncounted(draft.number(), spare == null ? new TouchedKeys() : spare));
+        Uncounted commit = newest;
+        if (commit == null || commit.number() != draft.number()) {
+            commit = new Uncounted(draft.number(), spare == null ? new TouchedKeys() : spare);
+            uncounted.add(commit);
+ newest = commit;
             spare = null;
         }
-        return uncounted.getLast().keys();
-    }
-
-    private boolean isDraftTouched() {
-        return !uncounted.isEmpty() && uncounted.getLast().number() == draft.number();
+        return commit.keys();
     }
 
     /** Where a key's last group is in this commit, or -1. */
     private int groupOf(KeyHandle key) {
-        int slot = isDraftTouched() ? touchedNow().find(key) : TouchedKeys.NONE;
-        return slot == TouchedKeys.NONE ? -1 : touchedNow().groupAt(slot);
+        if (newest == null || newest.number() != draft.number()) {
+            return -1;
+        }
+        int entry = newest.keys().find(key);
+        return entry == TouchedKeys.NONE ? -1 : newest.keys().groupAt(entry);
     }
 
     /** Returns where the key's last group now is. */

@@ -148,7 +148,7 @@ final class KeyGroupTimers {
 
     /** Returns whether that changes what it knows. */
     boolean onSet(byte[] name, Optional<TimerHold> value) {
-        if (!filter.takes(name, value)) {
+        if (!filter.takes(name, name.length, value)) {
             // It may have been set before, with another value.
             return onRemoved(name);
         }
@@ -265,16 +265,16 @@ final class KeyGroupTimers {
         CellReader cells = new CellReader().reset(page.cells());
         byte[] last = null;
         while (cells.next()) {
-            last = cells.copyName();
             Optional<TimerHold> value = TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength());
-            isPassing = !filter.takes(last, value);
+            isPassing = !filter.takes(cells.name(), cells.nameLength(), value);
             if (isPassing) {
-                passedBytes = Math.min(passedBytes + last.length, MAX_PASSING_BYTES);
+                passedBytes = Math.min(passedBytes + cells.nameLength(), MAX_PASSING_BYTES);
             } else {
-                near.add(last);
-                unshownBytes += last.length;
+                near.add(cells.copyName());
+                unshownBytes += cells.nameLength();
                 holdOf(value).ifPresent(hold -> holds.put(near.getLast(), hold));
             }
+            last = cells.end() == page.cells().length ? cells.copyName() : null;
         }
         horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
         droppedBytes = horizon.length > MAX_NEAR_BYTES && !awaitsTheAdmitted() ? horizon.length : 0;

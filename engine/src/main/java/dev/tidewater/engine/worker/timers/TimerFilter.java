@@ -14,7 +14,7 @@ public enum TimerFilter {
     /** All the others. */
     AFTER_INPUT;
 
-    public boolean takes(byte[] name, Optional<TimerHold> value) {
-        return this == ALL || (this == PROMPT) == (value.equals(TimerHold.DUE_WHEN_SET) || KeyedTimer.isEngines(name));
+    public boolean takes(byte[] name, int nameLength, Optional<TimerHold> value) {
+        return this == ALL || (this == PROMPT) == (value.equals(TimerHold.DUE_WHEN_SET) || KeyedTimer.isEngines(name, nameLength));
     }
 }
