@@ -313,7 +313,7 @@ paths:
     post:
       operationId: orderJoin
       summary: Says which row a join gives an event where timestamps and the order of arrival disagree.
-      description: Give `stamps` or `arrival` for `by`. It holds from then on, and may be given before the join asks.
+      description: Give `stamps` or `arrival` for `by`. It holds from then on, and may be given before the join asks. `default` withdraws the answer.
       requestBody:
         required: true
         content:

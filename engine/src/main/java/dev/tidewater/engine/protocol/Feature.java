@@ -25,6 +25,15 @@ public enum Feature {
      */
     BROADCAST_VERSIONS(2),
 
+    /**
+     * Records and watermarks on the way to a broadcast lookup carry a cut of the tables, and wait for their turns. An older build would take
+     * such records for bad ones, and never release those that are held.
+     */
+    LOOKUP_CUTS(3),
+
+    /** The control log holds an operator's withdrawal of what a join is to go by. */
+    WITHDRAWN_JOIN_ORDERS(3),
+
     /** Records on the way to an erasure carry the watermark that they met at their source. An older build would take them for bad records. */
     SOURCE_MARKS(2),
 

@@ -131,8 +131,24 @@ public sealed interface Remedy {
     record OrderJoin(@Field(1) String stage, @Field(2) JoinOrder order) implements Remedy {
         /** As an operator types it. */
         public String command() {
-            return "tidewater order-join --stage " + CallSite.quoted(stage) + " --by " + order.word();
+            return orderJoinCommand(stage, order.word());
         }
+    }
+
+    /** Withdraws a stage's {@link OrderJoin}. */
+    @Case(920)
+    record WithdrawJoinOrder(@Field(1) String stage) implements Remedy {
+        /** What an operator gives for {@code --by}. */
+        public static final String WORD = "default";
+
+        /** As an operator types it. */
+        public String command() {
+            return orderJoinCommand(stage, WORD);
+        }
+    }
+
+    private static String orderJoinCommand(String stage, String word) {
+        return "tidewater order-join --stage " + CallSite.quoted(stage) + " --by " + word;
     }
 
     /** Has the job spread its keys over all the partitions of an output that has gained some. */

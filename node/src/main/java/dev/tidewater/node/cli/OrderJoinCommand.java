@@ -22,7 +22,7 @@ final class OrderJoinCommand implements Callable<Integer> {
             required = true,
             paramLabel = "ORDER",
             description =
-                    "'stamps' if senders' timestamps are right, and records may be delivered late. Otherwise 'arrival'.")
+                    "'stamps' if senders' timestamps are right, and records may be delivered late. Otherwise 'arrival'. 'default' withdraws the answer.")
     private String by;
 
     @ArgGroup(multiplicity = "1")

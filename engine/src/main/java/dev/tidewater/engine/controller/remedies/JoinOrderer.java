@@ -22,20 +22,33 @@ final class JoinOrderer {
     }
 
     Assessment assess(Remedy.OrderJoin remedy) {
+        return refusalOf(remedy.stage(), Feature.JOIN_ORDERS)
+                .orElseGet(() -> new Assessment.Possible(
+                        consequenceOf(remedy), () -> record(remedy.stage(), Optional.of(remedy.order()))));
+    }
+
+    Assessment assess(Remedy.WithdrawJoinOrder remedy) {
+        String consequence = "From now on, stage " + remedy.stage() + " goes by the order in which the job saw its inputs arrive,"
+                + " as if it had never been given an answer. It stops and asks again where an event's row is in doubt or gone.";
+        return refusalOf(remedy.stage(), Feature.WITHDRAWN_JOIN_ORDERS)
+                .orElseGet(() -> new Assessment.Possible(consequence, () -> record(remedy.stage(), Optional.empty())));
+    }
+
+    private Optional<Assessment> refusalOf(String name, Feature needed) {
         List<String> joins = context.job().stages().stream()
                 .filter(stage ->
                         stage.tableLookup() != null || !stage.broadcastTables().isEmpty())
                 .map(Stage::name)
                 .toList();
-        if (!joins.contains(remedy.stage())) {
-            return new Assessment.Refused("the job has no stage " + remedy.stage()
-                    + " with a join or a broadcast table. Those that have one are " + joins);
+        if (!joins.contains(name)) {
+            return Optional.of(new Assessment.Refused("the job has no stage " + name
+                    + " with a join or a broadcast table. Those that have one are " + joins));
         }
-        if (!context.state().layout().has(Feature.JOIN_ORDERS)) {
-            return new Assessment.Refused(
-                    "that takes feature level " + Feature.JOIN_ORDERS.level() + "; see tidewater raise-feature-level");
+        if (!context.state().layout().has(needed)) {
+            return Optional.of(new Assessment.Refused(
+                    "that takes feature level " + needed.level() + "; see tidewater raise-feature-level"));
         }
-        return new Assessment.Possible(consequenceOf(remedy), () -> record(remedy));
+        return Optional.empty();
     }
 
     private String consequenceOf(Remedy.OrderJoin remedy) {
@@ -70,11 +83,11 @@ final class JoinOrderer {
         return "From now on, an event of stage " + remedy.stage() + " sees the changes that " + rule;
     }
 
-    private void record(Remedy.OrderJoin remedy) {
+    private void record(String name, Optional<JoinOrder> order) {
         JobTopology layout = context.state().layout();
-        int stage = layout.numberOf(remedy.stage());
+        int stage = layout.numberOf(name);
         InputState input = layout.inputs().get(stage).state();
-        InputState ordered = input.withPast(input.past().withJoinOrder(Optional.of(remedy.order())));
+        InputState ordered = input.withPast(input.past().withJoinOrder(order));
         context.decisions().decide(new ControlEvent.InputChanged(stage, ordered));
     }
 }

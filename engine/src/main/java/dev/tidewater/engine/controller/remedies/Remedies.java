@@ -131,6 +131,7 @@ public final class Remedies {
             case Remedy.ReplaceJournal replace -> then.accept(journalReplacer.assess(replace));
             case Remedy.ResumeOutput resume -> resumer.assess(resume, then);
             case Remedy.OrderJoin order -> then.accept(joinOrderer.assess(order));
+            case Remedy.WithdrawJoinOrder withdrawal -> then.accept(joinOrderer.assess(withdrawal));
             case Remedy.AdoptPartitions adopt -> then.accept(adopter.assess(adopt));
             case Remedy.RaiseFeatureLevel raise -> then.accept(levels.assess(raise));
             case Remedy.RejectSchema reject -> then.accept(schemas.assess(reject));
@@ -151,7 +152,7 @@ public final class Remedies {
             case Remedy.AcceptStore _ -> true;
             case Remedy.ReplaceJournal _ -> journalReplacer.isSuperseded(applied) || journalReplacer.completeIfReady();
             case Remedy.ResumeOutput _ -> true;
-            case Remedy.AdoptPartitions _, Remedy.OrderJoin _ -> true;
+            case Remedy.AdoptPartitions _, Remedy.OrderJoin _, Remedy.WithdrawJoinOrder _ -> true;
             case Remedy.RaiseFeatureLevel _ -> true;
             case Remedy.RejectSchema _, Remedy.LiftVerdicts _ -> true;
             case Remedy.ResetInput _, Remedy.FollowInput _ -> true;
