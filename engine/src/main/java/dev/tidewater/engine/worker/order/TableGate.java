@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -26,6 +28,7 @@ public final class TableGate implements Gate {
     private final @Nullable InputProgress progress;
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
+    private final @Nullable RecordWindows windows;
     private final BroadcastRecorder recorder;
     private boolean isStopped;
 
@@ -44,6 +47,7 @@ public final class TableGate implements Gate {
         this.progress = progress;
         this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
         this.broadcasts = broadcasts;
+        this.windows = progress instanceof ConfirmedEnds ends ? ends.windows() : null;
         this.recorder = new BroadcastRecorder(lookups);
     }
 
@@ -71,11 +75,18 @@ public final class TableGate implements Gate {
 
     @Override
     public boolean admitsEvent() {
-        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs)) && admitsAhead(input.headBatch());
+        // The window is asked for first, so that its question to Kafka goes out with that of the tables.
+        boolean hasWindow = windows == null || windows.admits(input.headBatch(), input.headIndex());
+        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs)) && areTablesReadFor(input.headBatch()) && hasWindow;
     }
 
     /** Whether the events of a batch may be started ahead of their turns. */
     public boolean admitsAhead(InputBatch batch) {
+        boolean hasWindows = windows == null || windows.admits(batch);
+        return areTablesReadFor(batch) && hasWindows;
+    }
+
+    private boolean areTablesReadFor(InputBatch batch) {
         return broadcasts == null || broadcasts.admitsEvent(batch.readNanos());
     }
 
