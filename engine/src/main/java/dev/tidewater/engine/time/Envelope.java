@@ -1,5 +1,7 @@
 package dev.tidewater.engine.time;
 
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -24,6 +26,8 @@ import java.util.Optional;
  * 5, timestamp, a {@link PartialAggregate}
  * 6, as 1, with a {@link SourceMark} before the value
  * 7, as 3, with the same
+ * 8, as 3, with the length and the bytes of a {@link Turn} after the source time
+ * 9, as 7, with the same
  * </pre>
  *
  * <p>Kind 4 is only in topics on the way to a join, and kind 3 also on the way to a broadcast lookup. Marks of progress are frequent, so they are varints, and each time is
@@ -40,6 +44,9 @@ public final class Envelope {
     private static final byte PARTIAL = 5;
     private static final byte MARKED_EVENT = 6;
     private static final byte MARKED_SOURCED_EVENT = 7;
+    private static final byte EVENT_IN_TURN = 8;
+    private static final byte MARKED_EVENT_IN_TURN = 9;
+    private static final int TURN_AT = HEADER_BYTES + SourceTime.BYTES + Integer.BYTES;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private Envelope() {}
@@ -69,13 +76,36 @@ public final class Envelope {
                 .array();
     }
 
-    /** @param event as {@link #ofEvent} has made it */
+    /**
+     * @param event as {@link #ofEvent} has made it, with a source time
+     * @param turn in {@link Turn#FORMAT}
+     */
+    public static byte[] withTurn(byte[] event, byte[] turn) {
+        if (event[0] != SOURCED_EVENT) {
+            throw new IllegalArgumentException("an envelope of kind " + event[0] + " cannot take a turn");
+        }
+        int header = headerBytes(event);
+        return ByteBuffer.allocate(event.length + Integer.BYTES + turn.length)
+                .put(event, 0, header)
+                .putInt(turn.length)
+                .put(turn)
+                .put(event, header, event.length - header)
+                .put(0, EVENT_IN_TURN)
+                .array();
+    }
+
+    /** @param event as {@link #ofEvent} or {@link #withTurn} has made it */
     public static byte[] withSourceMark(byte[] event, SourceMark mark) {
         int header = headerBytes(event);
+        byte kind = switch (event[0]) {
+            case EVENT -> MARKED_EVENT;
+            case EVENT_IN_TURN -> MARKED_EVENT_IN_TURN;
+            default -> MARKED_SOURCED_EVENT;
+        };
         ByteBuffer out = ByteBuffer.allocate(event.length + SourceMark.BYTES);
         return mark.writeTo(out.put(event, 0, header))
                 .put(event, header, event.length - header)
-                .put(0, event[0] == EVENT ? MARKED_EVENT : MARKED_SOURCED_EVENT)
+                .put(0, kind)
                 .array();
     }
 
@@ -122,20 +152,39 @@ public final class Envelope {
         if (length < HEADER_BYTES) {
             return 0;
         }
-        int header = switch (bytes[start]) {
+        long header = switch (bytes[start]) {
             case EVENT, PARTIAL -> HEADER_BYTES;
             case SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES;
             case MARKED_EVENT -> HEADER_BYTES + SourceMark.BYTES;
             case MARKED_SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES + SourceMark.BYTES;
+            case EVENT_IN_TURN -> turnEnd(bytes, start, length);
+            case MARKED_EVENT_IN_TURN -> turnEnd(bytes, start, length) + SourceMark.BYTES;
             default -> 0;
         };
-        return length >= header ? header : 0;
+        return length >= header ? (int) header : 0;
+    }
+
+    private static long turnEnd(byte[] bytes, int start, int length) {
+        return length < TURN_AT
+                ? TURN_AT
+                : TURN_AT + Integer.toUnsignedLong(ByteBuffer.wrap(bytes).getInt(start + TURN_AT - Integer.BYTES));
+    }
+
+    /** The bytes of a record's {@link Turn}, or null if it has none. */
+    public static @Nullable ByteBuffer turnOf(Records records, int index) {
+        if (!holdsEvent(records, index)
+                || (kindOf(records, index) != EVENT_IN_TURN && kindOf(records, index) != MARKED_EVENT_IN_TURN)) {
+            return null;
+        }
+        int start = records.valueStarts()[index];
+        int end = (int) turnEnd(records.data(), start, records.valueLengths()[index]);
+        return ByteBuffer.wrap(records.data(), start + TURN_AT, end - TURN_AT);
     }
 
     /** For a record that holds an event. */
     public static Optional<SourceMark> sourceMarkOf(Records records, int index) {
         byte kind = kindOf(records, index);
-        if (kind != MARKED_EVENT && kind != MARKED_SOURCED_EVENT) {
+        if (kind != MARKED_EVENT && kind != MARKED_SOURCED_EVENT && kind != MARKED_EVENT_IN_TURN) {
             return Optional.empty();
         }
         int start = records.valueStarts()[index] + headerBytes(records, index) - SourceMark.BYTES;

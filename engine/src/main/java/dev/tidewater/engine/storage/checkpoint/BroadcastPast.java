@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.checkpoint;
 
+import java.util.function.Function;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
  * @param earlyMillis by how much the timestamps of its input were too early when it last kept up, or 0
  * @param skewMillis by how much they steadily lagged those of its tables then, if that was too little to count as early; or 0
  * @param leastEarlyMillis as {@code earlyMillis}, but also by records that were not read promptly, which show only a part of an error
+ * @param seen the cuts that its keys have seen. If it is empty, its calls went by timestamps, and the times above say what they have seen
+ * @param turns present from feature level 3 on
  */
 public record BroadcastPast(
         @Field(1) long sinceMillis,
@@ -30,9 +33,25 @@ public record BroadcastPast(
         @Field(6) long earlyMillis,
         @Field(7) List<Table> tables,
         @Field(value = 441, optional = true) long skewMillis,
-        @Field(value = 444, optional = true) long leastEarlyMillis) {
+        @Field(value = 444, optional = true) long leastEarlyMillis,
+        @Field(920) Optional<TurnFloors> seen,
+        @Field(921) Optional<Turns> turns) {
+    public static final BroadcastPast NONE = new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of(), 0, 0);
+
     /** As exports have it. */
     public static final WireFormat<BroadcastPast> FORMAT = new WireFormat<>(BroadcastPast.class, 1);
+
+    /**
+     * @param reached the turns of the calls that it has made
+     * @param steps those that its timers, or later stages, may still need
+     * @param mayHoldRecords whether records may wait for their turns in its state
+     * @param aheadMillis the most by which the timestamps of the tables that it sends to have lately been ahead, or 0
+     */
+    public record Turns(
+            @Field(1) TurnFloors reached,
+            @Field(2) List<TurnStep> steps,
+            @Field(3) boolean mayHoldRecords,
+            @Field(4) long aheadMillis) {}
 
     public record Lead(@Field(1) Slice slice, @Field(2) long reachedMillis) {}
 
@@ -78,15 +97,42 @@ public record BroadcastPast(
             @Field(2) int rows,
             @Field(value = 443, optional = true) long offsetSum) {}
 
-    /** For the keys of a slice that these ranges held. It is empty unless all of them have one. */
+    /** Of a range that knows of no cuts. */
+    public BroadcastPast(
+            long sinceMillis,
+            long reachedMillis,
+            List<Lead> leads,
+            long backfillMillis,
+            long sentAfterMillis,
+            long earlyMillis,
+            List<Table> tables,
+            long skewMillis,
+            long leastEarlyMillis) {
+        this(
+                sinceMillis,
+                reachedMillis,
+                leads,
+                backfillMillis,
+                sentAfterMillis,
+                earlyMillis,
+                tables,
+                skewMillis,
+                leastEarlyMillis,
+                Optional.empty(),
+                Optional.empty());
+    }
+
+    /** For the keys of a slice that these ranges held. It is empty if none of them has one. */
     public static Optional<BroadcastPast> inherit(Slice bounds, List<Checkpoint> predecessors) {
         List<BroadcastPast> parts = predecessors.stream()
                 .flatMap(part -> part.broadcastPast().stream())
                 .sorted(Comparator.comparingLong(BroadcastPast::reachedMillis))
                 .toList();
+        Optional<Turns> turns = turnsOf(bounds, predecessors);
         if (parts.isEmpty() || parts.size() < predecessors.size()) {
-            return Optional.empty();
+            return turns.map(_ -> NONE.with(Optional.empty(), turns));
         }
+        List<TurnFloors.Part> seen = floorsOf(predecessors, BroadcastPast::seen);
         BroadcastPast slowest = parts.getFirst();
         List<Lead> leads = predecessors.stream()
                 .flatMap(BroadcastPast::leadsOf)
@@ -101,21 +147,69 @@ public record BroadcastPast(
                 parts.stream().mapToLong(BroadcastPast::earlyMillis).max().orElseThrow(),
                 slowest.tables,
                 parts.stream().mapToLong(BroadcastPast::skewMillis).max().orElseThrow(),
-                parts.stream().mapToLong(BroadcastPast::leastEarlyMillis).max().orElseThrow()));
+                parts.stream().mapToLong(BroadcastPast::leastEarlyMillis).max().orElseThrow(),
+                seen.size() < parts.size() ? Optional.empty() : Optional.of(TurnFloors.inherit(bounds, seen)),
+                turns));
+    }
+
+    public BroadcastPast with(Optional<TurnFloors> cutsSeen, Optional<Turns> ofCalls) {
+        return with(leads, cutsSeen, ofCalls);
+    }
+
+    /** False if it has only turns, since the range has yet to find its tables. */
+    public boolean hasBegun() {
+        return turns.isEmpty() || !with(Optional.empty(), Optional.empty()).equals(NONE);
+    }
+
+    public boolean mayHoldRecords() {
+        return turns.filter(Turns::mayHoldRecords).isPresent();
     }
 
     /** For keys that have changed partitions, so that a slice no longer says which they are. */
     public BroadcastPast withoutLeads() {
+        return with(
+                List.of(),
+                seen.map(floors -> new TurnFloors(floors.ofAll(), List.of())),
+                turns.map(it -> new Turns(it.reached.forAnyKey(), it.steps, it.mayHoldRecords, it.aheadMillis)));
+    }
+
+    private BroadcastPast with(List<Lead> ahead, Optional<TurnFloors> cutsSeen, Optional<Turns> ofCalls) {
         return new BroadcastPast(
                 sinceMillis,
                 reachedMillis,
-                List.of(),
+                ahead,
                 backfillMillis,
                 sentAfterMillis,
                 earlyMillis,
                 tables,
                 skewMillis,
-                leastEarlyMillis);
+                leastEarlyMillis,
+                cutsSeen,
+                ofCalls);
+    }
+
+    private static Optional<Turns> turnsOf(Slice bounds, List<Checkpoint> predecessors) {
+        List<Turns> parts = predecessors.stream()
+                .flatMap(part -> part.broadcastPast().flatMap(BroadcastPast::turns).stream())
+                .toList();
+        if (parts.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(new Turns(
+                TurnFloors.inherit(bounds, floorsOf(predecessors, past -> past.turns.map(Turns::reached))),
+                parts.stream().flatMap(part -> part.steps.stream()).distinct().toList(),
+                parts.stream().anyMatch(Turns::mayHoldRecords),
+                parts.stream().mapToLong(Turns::aheadMillis).max().orElseThrow()));
+    }
+
+    private static List<TurnFloors.Part> floorsOf(
+            List<Checkpoint> predecessors, Function<BroadcastPast, Optional<TurnFloors>> which) {
+        return predecessors.stream()
+                .flatMap(part -> part.broadcastPast()
+                        .flatMap(which)
+                        .map(floors -> new TurnFloors.Part(part.range().slice(), floors))
+                        .stream())
+                .toList();
     }
 
     private static Stream<Lead> leadsOf(Checkpoint part) {

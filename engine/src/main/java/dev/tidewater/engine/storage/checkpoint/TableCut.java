@@ -27,6 +27,15 @@ public record TableCut(@Field(1) List<Table> tables) {
             return partition < ends.size() ? ends.get(partition) : 0;
         }
 
+        private boolean includes(Table other) {
+            for (int partition = 0; partition < other.ends.size(); partition++) {
+                if (other.endOf(partition) > endOf(partition)) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
         private Table merge(Table other, LongBinaryOperator choose) {
             return new Table(
                     topic,
@@ -45,6 +54,25 @@ public record TableCut(@Field(1) List<Table> tables) {
             }
         }
         return Optional.empty();
+    }
+
+    /** Whether it has every change that another has. */
+    public boolean includes(TableCut other) {
+        for (Table its : other.tables) {
+            Optional<Table> own = find(its.topic, its.topicId);
+            if (own.isEmpty() || !own.get().includes(its)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Without the tables that another lacks. */
+    public TableCut onlyTablesOf(TableCut other) {
+        List<Table> common = tables.stream()
+                .filter(own -> other.find(own.topic, own.topicId).isPresent())
+                .toList();
+        return common.size() == tables.size() ? this : new TableCut(common);
     }
 
     /** The lower end of each partition. Where the two name different topics of one name, this one's counts. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import java.util.stream.Stream;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** One term's copies of all the job's broadcast tables. A spare keeps them too, so that a move does not wait for a load. */
 public final class BroadcastCopies {
     private final Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies = new LinkedHashMap<>();
+    private final Job job;
 
     /** @param wake is run when a range that waits may go on */
     public BroadcastCopies(Job job, Ports ports, JobClock clock, Runnable wake) {
+        this.job = job;
         job.broadcastTables().forEach(table -> copies.put(table, new TableCopy<>(table, ports, clock, wake)));
     }
 
@@ -30,6 +33,17 @@ public final class BroadcastCopies {
     public @Nullable BroadcastGate newGate(Stage<?, ?> stage, long nowNanos) {
         List<TableCopy<?, ?>> read = readBy(stage);
         return read.isEmpty() ? null : new BroadcastGate(read, nowNanos);
+    }
+
+    /** Those that a stage reads, and those of the stages that it sends to, directly or through others. */
+    List<TableCopy<?, ?>> onTheWayOf(Stage<?, ?> stage) {
+        return Stream.concat(
+                        readBy(stage).stream(),
+                        job.stages().stream()
+                                .filter(next -> job.sendersTo(next).contains(stage))
+                                .flatMap(next -> onTheWayOf(next).stream()))
+                .distinct()
+                .toList();
     }
 
     List<TableCopy<?, ?>> readBy(Stage<?, ?> stage) {

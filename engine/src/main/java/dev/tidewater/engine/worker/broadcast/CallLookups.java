@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import java.util.Optional;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -18,8 +21,10 @@ public final class CallLookups {
     private SourceTime source = SourceTime.UNKNOWN;
     private LookupTime time = LookupTime.TIMELESS;
 
+    private Turn turn = Turn.NONE;
+
     /** Null until the call looks at a table. */
-    private @Nullable LookupTime shown;
+    private @Nullable TableView shown;
 
     private int hash;
     private boolean hasPassedItsTimeOn;
@@ -34,22 +39,26 @@ public final class CallLookups {
         range = ofRange;
     }
 
-    public void beginEvent(int keyHash, Records records, int index) {
+    /** @param partition the id of the one that the record was read from */
+    public void beginEvent(int keyHash, int partition, Records records, int index) {
         if (range != null) {
-            begin(range, keyHash, range.sourceOf(records, index));
+            turn = range.turns().ofEvent(keyHash, partition, records, index);
+            begin(range, keyHash, range.stamps().sourceOf(records, index));
         }
     }
 
     public void beginTimer(int keyHash, Timer timer) {
         if (range != null) {
-            begin(range, keyHash, range.sourceOf(timer));
+            turn = range.turns().ofTimer(keyHash, timer);
+            begin(range, keyHash, range.stamps().sourceOf(timer));
         }
     }
 
     /** For an event that a join has held. */
-    public void beginHeld(SourceTime ofEvent) {
+    public void beginHeld(SourceTime ofEvent, Optional<Turn> itsTurn) {
         if (range != null) {
-            begin(range, hash, range.fromEnvelope(ofEvent));
+            turn = itsTurn.orElse(Turn.NONE);
+            begin(range, hash, range.stamps().fromEnvelope(ofEvent));
         }
     }
 
@@ -64,19 +73,31 @@ public final class CallLookups {
             throw BroadcastCopies.refuseUnnamed(table, stage, onRefusal);
         }
         if (shown == null) {
-            shown = showsLatest ? LookupTime.TIMELESS : range.forKey(time, hash);
+            shown = showsLatest ? range.latest() : range.viewOf(hash, turn, time);
         }
         return range.rows(table, shown, onRefusal);
     }
 
     public boolean mayHaveSeenEarlierRows() {
-        return shown != null && !shown.isLatest();
+        return range != null && shown != null && range.mayLackChanges(shown);
     }
 
     /** For a record that the call sends towards a later stage's lookups. */
     public SourceTime passOn() {
         hasPassedItsTimeOn = true;
         return source;
+    }
+
+    /** Empty unless the job gives turns, and its stage has a lookup or leads to one. */
+    public Optional<Turn> turn() {
+        return range != null && range.turns().areGiven() ? Optional.of(turn) : Optional.empty();
+    }
+
+    /** Adds the call's turn to a record that it sends towards a later stage's lookups. */
+    public byte[] withTurn(byte[] envelope) {
+        return range != null && range.turns().areGiven()
+                ? Envelope.withTurn(envelope, range.turns().encode(turn))
+                : envelope;
     }
 
     /** Such records must not be combined, since a partial aggregate has no place for their times. */
@@ -86,23 +107,26 @@ public final class CallLookups {
 
     public void onEventAccepted() {
         if (range != null) {
-            range.onEvent(source, time);
+            range.stamps().onEvent(source, time);
         }
     }
 
     public void onTurnEnded() {
+        if (range != null) {
+            range.turns().onTaken(hash, turn);
+        }
         if (range != null && shown != null) {
             range.onSeen(hash, shown);
         }
         if (range != null && (shown != null || hasPassedItsTimeOn)) {
-            range.onTimeUsed(source);
+            range.stamps().onTimeUsed(source);
         }
     }
 
     private void begin(RangeLookups ofRange, int keyHash, SourceTime ofCall) {
         hash = keyHash;
         source = ofCall;
-        time = ofRange.timeOf(ofCall);
+        time = ofRange.stamps().timeOf(ofCall);
         shown = null;
         hasPassedItsTimeOn = false;
     }

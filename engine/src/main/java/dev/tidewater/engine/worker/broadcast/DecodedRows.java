@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -47,10 +48,45 @@ final class DecodedRows<K, V> {
         };
     }
 
-    BroadcastTable.Rows<K, V> asOf(
-            LookupTime time, BroadcastPast.Table recorded, String stage, Consumer<RuntimeException> onRefusal) {
-        requireReadableKeys(onRefusal);
-        VersionChoice<K, V> choice = new VersionChoice<>(history, time, recorded, stage, onRefusal);
+    BroadcastTable.Rows<K, V> asOf(LookupTime time, BroadcastPast.Table recorded, VersionChoice.Asker asker) {
+        requireReadableKeys(asker.onRefusal());
+        return chosen(VersionChoice.byStamps(history, time, recorded, asker), asker.onRefusal());
+    }
+
+    /**
+     * The table may change while the call is parked, so each look finds out afresh whether the cut is the latest.
+     *
+     * @param stamped see {@link TableHistory#versionAt(TableCut.Table, Optional, BroadcastPast.Table)}
+     */
+    BroadcastTable.Rows<K, V> at(
+            TableCut.Table ends,
+            Optional<TableCut.Table> stamped,
+            LookupTime time,
+            BroadcastPast.Table recorded,
+            VersionChoice.Asker asker) {
+        BroadcastTable.Rows<K, V> latest = latest(asker.onRefusal());
+        return new BroadcastTable.Rows<>() {
+            @Override
+            public Optional<V> get(K key) {
+                return version().get(key);
+            }
+
+            @Override
+            public List<Map.Entry<K, V>> entries() {
+                return version().entries();
+            }
+
+            private BroadcastTable.Rows<K, V> version() {
+                return history.hasChangedSince(ends)
+                        ? chosen(
+                                VersionChoice.at(history, history.versionAt(ends, stamped, recorded), time, asker),
+                                asker.onRefusal())
+                        : latest;
+            }
+        };
+    }
+
+    private BroadcastTable.Rows<K, V> chosen(VersionChoice<K, V> choice, Consumer<RuntimeException> onRefusal) {
         return new BroadcastTable.Rows<>() {
             @Override
             public Optional<V> get(K key) {

@@ -69,12 +69,17 @@ record LookupTime(Kind kind, long millis, long untilMillis) {
         return at(Math.max(stamp, sentAfter), false);
     }
 
-    private static LookupTime at(long millis, boolean byStamps) {
+    static LookupTime at(long millis, boolean byStamps) {
         return new LookupTime(byStamps ? Kind.STAMPED : Kind.BEHIND, millis, millis);
     }
 
     boolean isLatest() {
         return kind == Kind.PROMPT || kind == Kind.TIMELESS;
+    }
+
+    /** The later end of its doubt. */
+    LookupTime withoutDoubt() {
+        return new LookupTime(kind, untilMillis, untilMillis);
     }
 
     LookupTime asSeenAt(long nowMillis) {

@@ -32,20 +32,45 @@ final class PartitionChanges<K, V> {
      * Where a version of the table ends in this partition.
      *
      * @param isWhole whether every row of that version is known
+     * @param isRecorded whether somebody saw the partition end there. If not, it was found by the timestamps of the changes that are left
      */
-    record Cut(long offset, boolean isWhole) {}
+    record Cut(long offset, boolean isWhole, boolean isRecorded) {}
+
+    /** A place in the partition, both by its offset and by a time. */
+    private record Point(long offset, long millis) {
+        static final Point START = new Point(-1, 0);
+        static final Point NEVER = new Point(Long.MAX_VALUE, Long.MAX_VALUE);
+
+        static Point sameSince(Row<?, ?> row) {
+            return new Point(row.sameSinceOffset, row.sameSinceMillis);
+        }
+
+        Point laterOf(Point other) {
+            return new Point(Math.max(offset, other.offset), Math.max(millis, other.millis));
+        }
+
+        /** Whether a version lacks the change that was made here. */
+        boolean isLeftOutOf(Cut cut, long cutMillis) {
+            return cut.isRecorded ? offset >= cut.offset : millis > cutMillis;
+        }
+
+        /** Whether a version may have changes beyond an end that was confirmed here. */
+        boolean isPassedBy(Cut cut, long cutMillis) {
+            return cut.isRecorded && cut.offset != offset ? cut.offset > offset : millis < cutMillis;
+        }
+    }
 
     private record Place(Identity key, long offset) {}
 
     /**
-     * @param sureUntilMillis after this time the key may have had another record than the replaced one, which compaction has removed
+     * @param sureUntil beyond this end the key may have had another record than the replaced one, which compaction has removed
      * @param gapEnd no record is missing between this offset and its own
      */
     private record Change<K, V>(
             Row<K, V> row,
             @Nullable Row<K, V> replaced,
             ChangeTime time,
-            long sureUntilMillis,
+            Point sureUntil,
             RowCounter rowsBefore,
             long gapEnd) {
         Change {
@@ -75,8 +100,8 @@ final class PartitionChanges<K, V> {
     private long end;
     private RowCounter rows = RowCounter.NONE;
     private long bytes;
-    private long droppedTombstoneMillis;
-    private OptionalLong latestMillisAtStart = OptionalLong.empty();
+    private Point droppedTombstone = Point.START;
+    private Optional<Point> latestAtStart = Optional.empty();
 
     /** No change from here on is unsure of what it replaced. */
     private long unsureEnd;
@@ -130,7 +155,7 @@ final class PartitionChanges<K, V> {
         }
         lastTime = lastTime.next(row.timestampMillis, confirmedMillis, readMillis);
         Change<K, V> change =
-                new Change<>(row, replaced, lastTime, isUnsure ? confirmedMillis : Long.MAX_VALUE, rows, passedGapEnd);
+                new Change<>(row, replaced, lastTime, sureUntil(isUnsure), rows, passedGapEnd);
         inOrder.add(change);
         byKey.put(change.place(), change);
         byTime.forEach((reading, steps) -> {
@@ -178,7 +203,7 @@ final class PartitionChanges<K, V> {
         ofKey(row.identity(), byKey.higherEntry(new Place(row.identity(), row.offset)))
                 .filter(next -> next.replaced == null || next.replaced.offset < row.offset)
                 .ifPresent(next ->
-                        amend(new Change<>(next.row, row, next.time, Long.MAX_VALUE, next.rowsBefore, next.gapEnd)));
+                        amend(new Change<>(next.row, row, next.time, Point.NEVER, next.rowsBefore, next.gapEnd)));
     }
 
     /** Compaction may have taken what a later pass was to find. */
@@ -199,7 +224,7 @@ final class PartitionChanges<K, V> {
                     change.row,
                     change.replaced,
                     change.time,
-                    isUnsure ? confirmedMillis : Long.MAX_VALUE,
+                    sureUntil(isUnsure),
                     rowsBefore,
                     gapEnd));
             unsureEnd = Math.max(unsureEnd, isUnsure ? change.row.offset + 1 : 0);
@@ -217,7 +242,7 @@ final class PartitionChanges<K, V> {
     }
 
     Cut latest() {
-        return new Cut(end, true);
+        return new Cut(end, true, true);
     }
 
     /**
@@ -229,9 +254,18 @@ final class PartitionChanges<K, V> {
         int seen = countWhile(steps, change -> change.time.millis(reading) <= millis);
         long offset =
                 Math.max(seen == 0 ? 0 : steps.get(seen - 1).row.offset + 1, isPastRecorded ? recorded.offset() : 0);
-        return new Cut(
-                offset,
-                offset >= start && (offset >= unsureEnd || hasAllFrom(offset) || hasAllBetween(recorded, offset)));
+        return new Cut(offset, isWholeAt(offset, recorded), false);
+    }
+
+    /** @param offset may lie beyond the last change, as the marker of a transaction does */
+    Cut cutAtOffset(long offset, Prefix recorded, boolean isRecorded) {
+        return new Cut(offset, offset >= end || isWholeAt(offset, recorded), isRecorded);
+    }
+
+    /** A time by which the last change before an offset counts as made, however its timestamp is read. */
+    long millisBefore(long offset) {
+        int before = offset >= end ? inOrder.size() : countBefore(offset);
+        return before == 0 ? 0 : inOrder.get(before - 1).time.latestMillis();
     }
 
     Prefix prefixAt(Cut cut) {
@@ -266,9 +300,9 @@ final class PartitionChanges<K, V> {
     Optional<Row<K, V>> find(Identity key, Optional<Row<K, V>> present, Cut cut, long millis, Runnable onLost) {
         Optional<Change<K, V>> next = ofKey(key, byKey.ceilingEntry(new Place(key, cut.offset)));
         Optional<Row<K, V>> row = next.isPresent() ? Optional.ofNullable(next.get().replaced) : present;
-        boolean mayBeDropped =
-                cut.offset < start && row.map(it -> it.sameSinceMillis).orElse(droppedTombstoneMillis) > millis;
-        if (mayBeDropped || (!cut.isWhole && next.isPresent() && next.get().sureUntilMillis < millis)) {
+        boolean mayBeDropped = cut.offset < start
+                && row.map(Point::sameSince).orElse(droppedTombstone).isLeftOutOf(cut, millis);
+        if (mayBeDropped || (!cut.isWhole && next.isPresent() && next.get().sureUntil.isPassedBy(cut, millis))) {
             onLost.run();
         }
         return row;
@@ -279,23 +313,31 @@ final class PartitionChanges<K, V> {
         if (cut.isWhole) {
             return false;
         }
-        if (cut.offset < start && latestMillisAtStart(present) > millis) {
+        if (cut.offset < start && latestAtStart(present).isLeftOutOf(cut, millis)) {
             return true;
         }
         return inOrder.subList(countBefore(Math.min(cut.offset, unsureEnd)), countBefore(unsureEnd)).stream()
-                .anyMatch(change -> change.sureUntilMillis < millis
+                .anyMatch(change -> change.sureUntil.isPassedBy(cut, millis)
                         && (change.replaced == null || change.replaced.offset < Math.max(start, cut.offset)));
     }
 
-    private long latestMillisAtStart(Stream<Row<K, V>> present) {
-        if (latestMillisAtStart.isEmpty()) {
-            latestMillisAtStart = OptionalLong.of(
+    private Point latestAtStart(Stream<Row<K, V>> present) {
+        if (latestAtStart.isEmpty()) {
+            latestAtStart = Optional.of(
                     Stream.concat(present, inOrder.stream().flatMap(change -> Stream.ofNullable(change.replaced)))
                             .filter(row -> row.offset < start)
-                            .mapToLong(row -> row.sameSinceMillis)
-                            .reduce(droppedTombstoneMillis, Math::max));
+                            .map(Point::sameSince)
+                            .reduce(droppedTombstone, Point::laterOf));
         }
-        return latestMillisAtStart.getAsLong();
+        return latestAtStart.get();
+    }
+
+    private Point sureUntil(boolean isUnsure) {
+        return isUnsure ? new Point(confirmedEnd, confirmedMillis) : Point.NEVER;
+    }
+
+    private boolean isWholeAt(long offset, Prefix recorded) {
+        return offset >= start && (offset >= unsureEnd || hasAllFrom(offset) || hasAllBetween(recorded, offset));
     }
 
     private boolean isUnsureOf(@Nullable Row<K, V> replaced, Row<K, V> row) {
@@ -336,11 +378,11 @@ final class PartitionChanges<K, V> {
             bytes -= change.bytes();
             start = change.row.offset + 1;
             if (change.row.isTombstone()) {
-                droppedTombstoneMillis = Math.max(droppedTombstoneMillis, change.time.stampedMillis());
+                droppedTombstone = droppedTombstone.laterOf(new Point(change.row.offset, change.time.stampedMillis()));
             }
         }
         dropped.clear();
-        latestMillisAtStart = OptionalLong.empty();
+        latestAtStart = Optional.empty();
         byTime.values().forEach(steps -> steps.removeIf(change -> change.row.offset < start - 1));
     }
 

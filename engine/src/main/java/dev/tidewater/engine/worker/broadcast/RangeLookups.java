@@ -2,100 +2,97 @@ package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.Timer;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
-import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.time.BroadcastRows;
-import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.JobClock;
-import dev.tidewater.engine.time.SourceTime;
-import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each call of one range its {@link LookupTime}. A range has one if its stage reads a broadcast table, or sends to one that does.
- * Its {@link SourceTime}s are all in times of day.
+ * Decides which versions of the broadcast tables each call of one range sees. A range has one if its stage reads a broadcast table, or
+ * sends to one that does.
+ *
+ * <p>A call sees the cut of its {@link Turn}, or a later one that its key has seen. The {@link StampRule} has a say only where the turn
+ * leaves room, and decides alone after an operator's answer and below feature level 3.
  */
 public final class RangeLookups {
+    /** What the ranges of one term share. */
+    public record Shared(BroadcastCopies copies, Joins joins, InputOrder order, JobClock clock, LongSupplier nanos) {}
+
     private final Stage<?, ?> stage;
     private final int stageNumber;
     private final BroadcastCopies copies;
     private final Joins joins;
-    private final JobClock clock;
-    private final @Nullable InputProgress progress;
     private final RecordedTables tables;
+    private final StampRule stamps;
+    private final SeenCuts seen;
+    private final RangeTurns turns;
 
-    /** The times of the tables that keys have seen, in calls with times of their own and in those without. */
-    private final KeyTimes seen;
+    /** What it last recorded while the tables could be looked at. */
+    private BroadcastPast lastPast;
 
-    private final KeyTimes seenInBackfill;
-    private List<BroadcastPast.Lead> leads;
-    private long reachedMillis;
-    private final ClockError early = new ClockError();
-
-    /** The same by prompt records alone. Any other shows only the least that an error is. */
-    private final ClockError measuredEarly = new ClockError();
-
-    private final SteadySkew skew;
-    private final long inheritedSentAfterMillis;
-
+    /**
+     * @param sources the range's, with its home partition first
+     * @param createdMillis when the job was created, if the range has read nothing since; otherwise 0
+     */
     public RangeLookups(
+            Shared shared,
             Stage<?, ?> stage,
             int stageNumber,
-            BroadcastCopies copies,
-            Joins joins,
-            JobClock clock,
+            List<InputQueue> sources,
             @Nullable InputProgress progress,
-            Optional<BroadcastPast> inherited,
+            Checkpoint start,
             long createdMillis) {
-        BroadcastPast past = inherited.orElse(new BroadcastPast(0, 0, List.of(), 0, 0, 0, List.of(), 0, 0));
         this.stage = stage;
         this.stageNumber = stageNumber;
-        this.copies = copies;
-        this.joins = joins;
-        this.clock = clock;
-        this.progress = progress;
-        this.tables = new RecordedTables(copies.readBy(stage), clock, inherited, createdMillis);
-        this.seen = new KeyTimes(past.reachedMillis());
-        this.seenInBackfill = new KeyTimes(past.backfillMillis());
-        this.leads = past.leads();
-        this.reachedMillis = past.reachedMillis();
-        this.early.recall(Math.max(past.earlyMillis(), past.leastEarlyMillis()), clock.nowMillis());
-        this.measuredEarly.recall(past.earlyMillis(), clock.nowMillis());
-        this.skew = new SteadySkew(past.skewMillis());
-        this.inheritedSentAfterMillis = past.sentAfterMillis();
+        this.copies = shared.copies;
+        this.joins = shared.joins;
+        this.lastPast = start.broadcastPast().orElse(BroadcastPast.NONE);
+        this.tables = new RecordedTables(
+                copies.readBy(stage), shared.clock, start.broadcastPast().filter(BroadcastPast::hasBegun), createdMillis);
+        this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
+        this.seen = new SeenCuts(tables, stamps, lastPast);
+        this.turns = new RangeTurns(
+                joins,
+                start,
+                (steps, reached) -> progress instanceof ConfirmedEnds ends
+                        ? new InputTurns(
+                                sources, ends, new WindowCuts(shared, stage, stamps, lastPast), steps, reached.dueMillis(), () -> joins.has(Feature.LOOKUP_CUTS))
+                        : new SentTurns());
+    }
+
+    public RangeTurns turns() {
+        return turns;
     }
 
     /** For a checkpoint at the input's present position. It is empty while there is nothing to record. */
     public Optional<BroadcastPast> past() {
-        if (!isReady()) {
-            return Optional.empty();
+        Optional<BroadcastPast> byStamps = stamps.past();
+        if (!turns.areGiven()) {
+            return byStamps;
         }
-        long sentAfterMillis = sentAfterMillis();
-        long passedMillis = Math.max(reachedMillis, sentAfterMillis);
-        leads = leads.stream()
-                .filter(lead -> lead.reachedMillis() > passedMillis)
-                .toList();
-        return Optional.of(new BroadcastPast(
-                tables.sinceMillis(),
-                reachedMillis,
-                leads,
-                seenInBackfill.highestMillis(),
-                sentAfterMillis,
-                measuredEarly.millis(),
-                tables.advanceTo(passedMillis),
-                skew.millis(),
-                early.millis()));
+        if (goesByCuts()) {
+            seen.refresh();
+        }
+        lastPast = byStamps.orElse(lastPast);
+        return Optional.of(lastPast.with(seen.toStore(), Optional.of(turns.toStore())));
     }
 
     /** What a dry call of a record sees. Null if it must stop at a table. */
-    public @Nullable BroadcastRows forDryCall(Records records, int index) {
+    public @Nullable BroadcastRows forDryCall(int partition, Records records, int index) {
         if (!BroadcastCopies.showsDryCalls(stage)) {
             return null;
         }
@@ -103,188 +100,120 @@ public final class RangeLookups {
             @Override
             public <K, V> BroadcastTable.Rows<K, V> of(
                     BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
-                return rows(table, timeOf(sourceOf(records, index)).onClockAheadBy(tables.aheadMillis()), onRefusal);
+                LookupTime time = stamps.timeOf(stamps.sourceOf(records, index));
+                TableView view = goesByCuts()
+                        ? cutOf(turns.ofDryCall(partition, records, index), time, tables.cutAt(tables.sinceMillis()))
+                        : new TableView.ByStamps(time.onClockAheadBy(tables.aheadMillis()));
+                return rows(table, view, onRefusal);
             }
         };
     }
 
+    StampRule stamps() {
+        return stamps;
+    }
+
+    /** @param time what the {@link StampRule} makes of the call */
+    TableView viewOf(int hash, Turn turn, LookupTime time) {
+        return goesByCuts() ? cutOf(turn, time, seen.of(hash)) : new TableView.ByStamps(stamps.forKey(time, hash));
+    }
+
     <K, V> BroadcastTable.Rows<K, V> rows(
-            BroadcastTable<K, V> table, LookupTime time, Consumer<RuntimeException> onRefusal) {
+            BroadcastTable<K, V> table, TableView view, Consumer<RuntimeException> onRefusal) {
         TableCopy<K, V> copy = copies.of(table, stage, onRefusal);
         DecodedRows<K, V> rows = copy.rows(onRefusal);
-        return time.isLatest() || !isReady() || time.untilMillis() <= tables.sinceMillis()
-                ? rows.latest(onRefusal)
-                : rows.asOf(time, tables.of(copy), stage.name(), onRefusal);
-    }
-
-    SourceTime sourceOf(Records records, int index) {
-        if (stage.isInternal()) {
-            // Only events of the latest tables are combined, so a partial aggregate counts as sent when it was
-            // published.
-            return Envelope.holdsPartial(records, index)
-                    ? sourceAt(records.timestamps()[index])
-                    : fromEnvelope(Envelope.sourceOf(records, index));
+        if (!stamps.isReady()) {
+            return rows.latest(onRefusal);
         }
-        return allowingForClocks(new SourceTime(
-                records.timestamps()[index],
-                sentAfterMillis(),
-                clock.lowestMillis(),
-                joins.stamperOf(records, index, progress)));
+        VersionChoice.Asker asker = new VersionChoice.Asker(
+                table.topic(), stage.name(), joins.has(Feature.WITHDRAWN_JOIN_ORDERS), onRefusal);
+        return switch (view) {
+            case TableView.ByStamps(LookupTime time) ->
+                isBackfillOrPrompt(time) ? rows.latest(onRefusal) : rows.asOf(time, tables.of(copy), asker);
+            case TableView.ByCut(TableCut cut, TableCut stamped, LookupTime time) ->
+                copy.partOf(cut)
+                        .map(ends -> rows.at(ends, copy.partOf(stamped), time, tables.of(copy), asker))
+                        .orElseGet(() -> rows.latest(onRefusal));
+        };
     }
 
-    private SourceTime allowingForClocks(SourceTime source) {
-        if (source.isPrompt() || source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis()) {
-            return source;
-        }
-        return early.millis() == 0 ? allowingForSkew(source) : allowingForEarlyStamps(source);
+    /** What a call sees that is to have the latest tables, whatever its turn. */
+    TableView latest() {
+        return goesByCuts()
+                ? TableView.ByCut.latest(LookupTime.TIMELESS)
+                : new TableView.ByStamps(LookupTime.TIMELESS);
     }
 
-    private SourceTime allowingForSkew(SourceTime source) {
-        long sentMillis = Math.min(source.readMillis(), source.stampMillis() + skew.millis());
-        if (sentMillis <= Math.max(source.stampMillis(), source.sentAfterMillis())
-                || source.isStampedEarly()
-                || tables.aheadMillis() > 0
-                || joins.orderOf(stageNumber).orElse(null) == JoinOrder.STAMPS) {
-            return source;
-        }
-        return new SourceTime(source.stampMillis(), sentMillis, sentMillis, Stamper.OTHER);
+    boolean mayLackChanges(TableView view) {
+        return switch (view) {
+            case TableView.ByStamps(LookupTime time) -> !time.isLatest();
+            case TableView.ByCut byCut ->
+                tables.copies().stream().anyMatch(copy -> copy.isShown() && copy.hasChangedSince(byCut.cut()));
+        };
     }
 
-    private SourceTime allowingForEarlyStamps(SourceTime source) {
-        long stamp = source.stampMillis();
-        long arrivedBy = stamp + early.millis() + SourceTime.SENDING_MILLIS;
-        if (arrivedBy < source.sentAfterMillis()) {
-            return source;
-        }
-        // A backlog does not show that a timestamp is early, so it counts as early as those before the backlog.
-        // The doubt is kept brief, so that the later table counts and nobody is asked.
-        long readMillis = hasUnmeasuredError(source) ? source.readMillis() : Math.min(source.readMillis(), arrivedBy);
-        long sentAfter = Math.max(stamp + SourceTime.SENDING_MILLIS + 1, readMillis - LookupTime.BRIEF_MILLIS);
-        // An outage of Kafka explains a late arrival, but it has mended no clock.
-        Stamper stamper = source.stamper() == Stamper.HELD_UP ? Stamper.SENDER : source.stamper();
-        return new SourceTime(stamp, Math.max(source.sentAfterMillis(), sentAfter), readMillis, stamper);
-    }
-
-    /** Whether a record that was read soon after its arrival is stamped earlier than any prompt one was. */
-    private boolean hasUnmeasuredError(SourceTime source) {
-        return source.stampMillis() + measuredEarly.millis() + SourceTime.SENDING_MILLIS < source.sentAfterMillis()
-                && LookupTime.isBrief(source.sentAfterMillis(), source.readMillis());
-    }
-
-    SourceTime fromEnvelope(SourceTime source) {
-        return allowingForClocks(joins.involves(stageNumber) ? joins.inTimesOfDay(source) : source);
-    }
-
-    /** A watermark does not say when it would have come had the job kept up, so a timer in event time counts as due now. */
-    SourceTime sourceOf(Timer timer) {
-        return sourceAt(
-                timer.domain() == Timer.Domain.PROCESSING_TIME
-                        ? Math.max(timer.atMillis(), reachedMillis)
-                        : Long.MAX_VALUE);
-    }
-
-    private SourceTime sourceAt(long dueMillis) {
-        long readMillis = Math.min(dueMillis, clock.lowestMillis());
-        return new SourceTime(Math.min(dueMillis, clock.nowMillis()), readMillis, readMillis, Stamper.OTHER);
-    }
-
-    LookupTime timeOf(SourceTime source) {
-        JoinOrder order = joins.orderOf(stageNumber).orElse(null);
-        if (!isReady()
-                || (order == JoinOrder.ARRIVAL && !stage.broadcastTables().isEmpty())) {
-            return LookupTime.TIMELESS;
-        }
-        return LookupTime.of(
-                        source,
-                        tables.sinceMillis(),
-                        order == JoinOrder.STAMPS,
-                        isRecent(source),
-                        clock.highestMillis())
-                .asSeenAt(clock.nowMillis());
-    }
-
-    /** The same for one key, which must not go back to an older table. */
-    LookupTime forKey(LookupTime time, int hash) {
-        if (time.isLatest()) {
-            return time;
-        }
-        long seenMillis = seen.of(hash);
-        for (BroadcastPast.Lead lead : leads) {
-            seenMillis = lead.slice().contains(hash) ? Math.max(seenMillis, lead.reachedMillis()) : seenMillis;
-        }
-        return time.onClockAheadBy(tables.aheadMillis())
-                .notBefore(seenInBackfill.of(hash))
-                .after(seenMillis);
-    }
-
-    /** Says that a call has taken effect which looked at the tables as of a time. */
-    void onSeen(int hash, LookupTime time) {
-        long millis = Math.min(time.millis(), tables.latestChangeMillis());
-        if (time.kind() == LookupTime.Kind.TIMELESS) {
-            seenInBackfill.raise(hash, millis);
-        } else {
-            seen.raise(hash, millis);
-            reachedMillis = Math.max(reachedMillis, millis);
-        }
-    }
-
-    /** Says that an event has taken effect. */
-    void onEvent(SourceTime source, LookupTime time) {
-        long millis = Math.min(time.millis(), Math.max(source.readMillis(), clock.nowMillis()));
-        reachedMillis = Math.max(reachedMillis, millis);
-        if (!stage.isInternal() && isRecent(source)) {
-            learnFrom(source);
-        }
-    }
-
-    /**
-     * Says that a call has taken effect which looked at a table or passed its time on. Only that tells a join's events, which it may have
-     * held, from the changes of its own table.
-     */
-    void onTimeUsed(SourceTime source) {
-        long readMillis = source.readMillis();
-        if (stage.isInternal()
-                && readMillis <= clock.highestMillis()
-                && LookupTime.isBrief(readMillis, clock.lowestMillis())) {
-            learnFrom(source);
-        }
-    }
-
-    private void learnFrom(SourceTime source) {
-        if (source.stamper() == Stamper.OTHER || source.stampMillis() <= tables.sinceMillis()) {
-            return;
-        }
-        if (source.isPrompt()) {
-            skew.onPromptEvent(source, tables.delayMillis());
-        }
-        // A join needs the times as they were. On any other way, the sending stage has allowed for early timestamps.
-        if (source.stamper() == Stamper.SENDER && (!stage.isInternal() || joins.involves(stageNumber))) {
-            long delayMillis = source.readMillis() - source.stampMillis();
-            if (source.isPrompt()) {
-                long errorMillis = source.isStampedEarly() ? delayMillis : 0;
-                early.observe(errorMillis, delayMillis, clock.nowMillis());
-                measuredEarly.observe(errorMillis, delayMillis, clock.nowMillis());
-            } else if (LookupTime.isBrief(source.sentAfterMillis(), source.readMillis())) {
-                // A record of a transaction is never prompt. What an allowance has added proves nothing.
-                long provenMillis = source.sentAfterMillis() - source.stampMillis();
-                boolean isProven = provenMillis > SourceTime.SENDING_MILLIS + 1;
-                early.observe(isProven ? provenMillis : 0, delayMillis, clock.nowMillis());
-                measuredEarly.observe(0, delayMillis, clock.nowMillis());
+    /** Says that a call has taken effect which looked at the tables. Both kinds of floor rise, since an operator may switch between them. */
+    void onSeen(int hash, TableView view) {
+        switch (view) {
+            case TableView.ByStamps(LookupTime time) -> {
+                stamps.onSeen(hash, time);
+                seen.onCallByStamps();
+            }
+            case TableView.ByCut(TableCut cut, TableCut _, LookupTime time) -> {
+                TableCut whole = cut;
+                long millis = 0;
+                for (TableCopy<?, ?> copy : tables.copies()) {
+                    millis = Math.max(millis, copy.latestChangeMillisIn(cut));
+                    whole = copy.isShown() && copy.partOf(cut).isEmpty()
+                            ? copy.latestCut().orElse(whole)
+                            : whole;
+                }
+                seen.raise(hash, whole);
+                stamps.onSeen(hash, cut.tables().isEmpty() ? time : LookupTime.at(millis, false));
             }
         }
     }
 
-    private boolean isRecent(SourceTime source) {
-        long nowMillis = clock.lowestMillis();
-        return source.readMillis() >= nowMillis - SourceTime.PROMPT_MILLIS
-                && source.readMillis() <= nowMillis + SourceTime.PROMPT_MILLIS;
+    private boolean goesByCuts() {
+        return turns.areGiven() && joins.orderOf(stageNumber).isEmpty() && stamps.isReady();
     }
 
-    private long sentAfterMillis() {
-        return joins.unreadSinceMillis(progress).orElse(inheritedSentAfterMillis);
+    private boolean isBackfillOrPrompt(LookupTime time) {
+        return time.isLatest() || time.untilMillis() <= tables.sinceMillis();
     }
 
-    private boolean isReady() {
-        return joins.timesLookups() && tables.refresh();
+    private TableView cutOf(Turn turn, LookupTime byStamps, TableCut floor) {
+        TableCut least = turn.cut().includes(floor) ? turn.cut() : turn.cut().laterOf(floor);
+        LookupTime time = byStamps.withoutDoubt();
+        if (turn.upTo().isEmpty() && namesEveryTable(turn.cut())) {
+            return new TableView.ByCut(least, TableCut.NONE, time);
+        }
+        time = time.onClockAheadBy(tables.aheadMillis());
+        TableCut cut = TableCut.NONE;
+        TableCut stamped = TableCut.NONE;
+        for (TableCopy<?, ?> copy : tables.copies()) {
+            TableCut most = copy.partOf(turn.upTo().orElse(turn.cut()))
+                    .map(ends -> new TableCut(List.of(ends)))
+                    .orElse(TableCut.NONE);
+            if (turn.upTo().isEmpty() && !most.tables().isEmpty()) {
+                cut = cut.orElse(most);
+            } else if (!isBackfillOrPrompt(time)) {
+                TableCut guess = copy.cutAt(time.millis(), Optional.of(tables.of(copy)));
+                stamped = stamped.orElse(guess);
+                cut = cut.orElse(guess.earlierOf(most));
+            } else if (time.kind() == LookupTime.Kind.PROMPT) {
+                cut = cut.orElse(most);
+            }
+        }
+        return new TableView.ByCut(cut.laterOf(least).onlyTablesOf(cut), stamped, time);
+    }
+
+    private boolean namesEveryTable(TableCut cut) {
+        for (TableCopy<?, ?> copy : tables.copies()) {
+            if (copy.partOf(cut).isEmpty()) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Table;
 import dev.tidewater.engine.time.TimeOfDay;
@@ -67,6 +68,19 @@ final class RecordedTables {
                     .toList();
         }
         return true;
+    }
+
+    List<TableCopy<?, ?>> copies() {
+        return copies;
+    }
+
+    /** All the tables as they were at a time of day, by their timestamps. */
+    TableCut cutAt(long millis) {
+        TableCut cut = TableCut.NONE;
+        for (TableCopy<?, ?> copy : copies) {
+            cut = cut.orElse(copy.cutAt(millis, Optional.of(of(copy))));
+        }
+        return cut;
     }
 
     long sinceMillis() {

@@ -68,6 +68,9 @@ final class Row<K, V> {
     /** Its timestamp, or that of the first of the records which it only repeats. */
     long sameSinceMillis;
 
+    /** The same for its offset. */
+    long sameSinceOffset;
+
     private final BroadcastTable<K, V> table;
     private final byte[] keyBytes;
     private final byte @Nullable [] valueBytes;
@@ -86,6 +89,7 @@ final class Row<K, V> {
         this.offset = records.offsets()[index];
         this.timestampMillis = records.timestamps()[index];
         this.sameSinceMillis = timestampMillis;
+        this.sameSinceOffset = offset;
         this.keyBytes = copy(records, records.keyStarts()[index], records.keyLengths()[index]);
         this.valueBytes = length < 0 ? null : copy(records, records.valueStarts()[index], length);
         this.isOversized = records.isOversized(index);
@@ -98,6 +102,7 @@ final class Row<K, V> {
         this.offset = original.offset;
         this.timestampMillis = original.timestampMillis;
         this.sameSinceMillis = timestampMillis;
+        this.sameSinceOffset = offset;
         this.keyBytes = keyBytes;
         this.valueBytes = valueBytes;
         this.isOversized = false;
@@ -147,6 +152,7 @@ final class Row<K, V> {
     void onFollowing(Row<K, V> replaced) {
         if (readsAs(replaced)) {
             sameSinceMillis = Math.min(timestampMillis, replaced.sameSinceMillis);
+            sameSinceOffset = replaced.sameSinceOffset;
         }
     }
 

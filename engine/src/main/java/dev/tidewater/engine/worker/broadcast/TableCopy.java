@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.Backoff;
@@ -57,6 +58,10 @@ final class TableCopy<K, V> {
     private Optional<String> objection = Optional.empty();
 
     private long wantedNanos;
+    private long lastChangeNanos;
+
+    /** Whether a range waits for its readers to reach a cut. */
+    private boolean isAwaited;
 
     /** Whether lookups wait for an operator to send records, and when that last ended. */
     private boolean awaitsMending;
@@ -73,6 +78,7 @@ final class TableCopy<K, V> {
 
     void start() {
         wantedNanos = ports.loop().nanos();
+        lastChangeNanos = wantedNanos;
         describing.<Log.TopicInfo>persist(then -> ports.log().describeTopic(table.topic(), then), topic -> {
             RowIndex<K, V> index = new RowIndex<>(topic.partitions(), MAX_HELD_BYTES);
             new Load(topic, new TableHistory<>(index), new long[topic.partitions()]).start();
@@ -89,6 +95,65 @@ final class TableCopy<K, V> {
             load.confirmIfWanted();
         }
         return false;
+    }
+
+    /**
+     * Whether it has every change of a cut that was known by a time. A cut that it cannot reach, as of another topic or beyond a tail that
+     * Kafka has lost, ends where the table is confirmed to end.
+     */
+    boolean covers(TableCut cut, long knownNanos) {
+        boolean isCovered = hasReached(cut) || covers(knownNanos);
+        isAwaited |= !isCovered;
+        return isCovered;
+    }
+
+    /** When it read the last change of a cut, if there has been none since. */
+    OptionalLong lastChangeNanosIn(TableCut cut) {
+        return hasReached(cut) && !hasChangedSince(cut) ? OptionalLong.of(lastChangeNanos) : OptionalLong.empty();
+    }
+
+    /** What a cut says of the topic that it shows. */
+    Optional<TableCut.Table> partOf(TableCut cut) {
+        return cut.find(table.topic(), shown().topic.id());
+    }
+
+    /** False if the cut says nothing of it. */
+    boolean hasChangedSince(TableCut cut) {
+        Optional<TableCut.Table> ends = partOf(cut);
+        return ends.isPresent() && shown().history.hasChangedSince(ends.get());
+    }
+
+    TableCut latestCut() {
+        return cutOf(shown().history.ends());
+    }
+
+    /** See {@link TableHistory#endsAt}. */
+    TableCut cutAt(long millis, Optional<BroadcastPast.Table> recorded) {
+        return cutOf(shown().history.endsAt(millis, recorded));
+    }
+
+    /** Every change of a cut had been made by this time. */
+    long latestChangeMillisIn(TableCut cut) {
+        Optional<TableCut.Table> ends = isShown() ? partOf(cut) : Optional.empty();
+        return ends.isPresent() ? shown().history.latestMillisBefore(ends.get()) : latestChangeMillis();
+    }
+
+    private TableCut cutOf(List<Long> ends) {
+        return new TableCut(List.of(new TableCut.Table(table.topic(), shown().topic.id(), ends)));
+    }
+
+    private boolean hasReached(TableCut cut) {
+        Optional<TableCut.Table> ends = isShown() ? partOf(cut) : Optional.empty();
+        if (ends.isEmpty()) {
+            return false;
+        }
+        List<TableReader<K, V>> readers = shown().readers;
+        for (int i = 0; i < ends.get().ends().size(); i++) {
+            if (ends.get().endOf(i) > (i < readers.size() ? readers.get(i).offset() : 0)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Whether it has come to a confirmed end since a time, however long ago that end was asked for. */
@@ -126,11 +191,15 @@ final class TableCopy<K, V> {
 
     /** Tells it what a range that begins has recorded. It checks its rows against that at the next confirmed end. */
     void recall(BroadcastPast.Table recorded) {
-        ahead.recall(recorded.aheadMillis(), clock.nowMillis());
+        recallAhead(recorded.aheadMillis());
         if (!unchecked.contains(recorded)) {
             unchecked.add(recorded);
         }
         var _ = covers(ports.loop().nanos());
+    }
+
+    void recallAhead(long aheadMillis) {
+        ahead.recall(aheadMillis, clock.nowMillis());
     }
 
     boolean hasChecked(BroadcastPast.Table recorded) {
@@ -262,6 +331,7 @@ final class TableCopy<K, V> {
         @Override
         public void onRow(Row<K, V> row) {
             boolean isRepeat = row.offset < passedOffsets[row.partition];
+            lastChangeNanos = ports.loop().nanos();
             Row<K, V> change = revived.include(row) ? row.lostTombstone() : row;
             if (isRepeat) {
                 history.addAgain(change);
@@ -300,6 +370,10 @@ final class TableCopy<K, V> {
                 confirmIfWanted();
             }
             endConfirmationIfReached();
+            if (isAwaited) {
+                isAwaited = false;
+                wake.run();
+            }
         }
 
         @Override

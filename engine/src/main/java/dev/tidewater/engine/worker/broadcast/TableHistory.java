@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.End;
@@ -155,14 +156,60 @@ final class TableHistory<K, V> {
     List<Cut> versionAt(long millis, Reading reading, BroadcastPast.Table recorded) {
         List<Cut> cuts = new ArrayList<>(partitions.size());
         for (int i = 0; i < partitions.size(); i++) {
-            Prefix prefix = prefixOf(i, recorded.prefixes());
-            partitions.get(i).onRecorded(prefix);
-            for (End end : recorded.ends()) {
-                partitions.get(i).onRecorded(prefixOf(i, end.prefixes()));
-            }
-            cuts.add(partitions.get(i).cutAt(millis, reading, prefix, millis >= recorded.atMillis()));
+            cuts.add(partitions.get(i).cutAt(millis, reading, recall(i, recorded), millis >= recorded.atMillis()));
         }
         return cuts;
+    }
+
+    /** @param stamped where timestamps alone would have cut it, if they had a say */
+    List<Cut> versionAt(TableCut.Table ends, Optional<TableCut.Table> stamped, BroadcastPast.Table recorded) {
+        List<Cut> cuts = new ArrayList<>(partitions.size());
+        for (int i = 0; i < partitions.size(); i++) {
+            boolean isRecorded = stamped.isEmpty() || stamped.get().endOf(i) != ends.endOf(i);
+            cuts.add(partitions.get(i).cutAtOffset(ends.endOf(i), recall(i, recorded), isRecorded));
+        }
+        return cuts;
+    }
+
+    /** Where each partition ended at a time of day. A change whose time is in doubt counts. */
+    List<Long> endsAt(long millis, Optional<BroadcastPast.Table> recorded) {
+        return recorded.map(known -> versionAt(millis, Reading.EARLIEST, known).stream())
+                .orElseGet(() -> partitions.stream().map(each -> each.cutAt(millis, Reading.EARLIEST, NOTHING, false)))
+                .map(Cut::offset)
+                .toList();
+    }
+
+    /** Just after the last change of each partition. */
+    List<Long> ends() {
+        return partitions.stream().map(each -> each.latest().offset()).toList();
+    }
+
+    boolean hasChangedSince(TableCut.Table ends) {
+        for (int i = 0; i < partitions.size(); i++) {
+            if (partitions.get(i).latest().offset() > ends.endOf(i)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** As {@link #latestMillis}, for the changes before some ends. */
+    long latestMillisBefore(TableCut.Table ends) {
+        long latest = 0;
+        for (int i = 0; i < partitions.size(); i++) {
+            latest = Math.max(latest, partitions.get(i).millisBefore(ends.endOf(i)));
+        }
+        return latest;
+    }
+
+    /** Tells a partition of the counts that a range has recorded, and returns that of the range's own version. */
+    private Prefix recall(int partition, BroadcastPast.Table recorded) {
+        Prefix prefix = prefixOf(partition, recorded.prefixes());
+        partitions.get(partition).onRecorded(prefix);
+        for (End end : recorded.ends()) {
+            partitions.get(partition).onRecorded(prefixOf(partition, end.prefixes()));
+        }
+        return prefix;
     }
 
     private static Prefix prefixOf(int partition, List<Prefix> prefixes) {
@@ -202,7 +249,8 @@ final class TableHistory<K, V> {
 
     /** Whether a row only repeats a dropped one, whose timestamp would have decided between partitions. */
     private boolean standsIn(Row<K, V> row, List<Cut> version, long millis) {
-        return row.offset >= version.get(row.partition).offset() && row.timestampMillis > millis;
+        Cut cut = version.get(row.partition);
+        return row.offset >= cut.offset() && (cut.isRecorded() || row.timestampMillis > millis);
     }
 
     /** In key order, and without those whose keys cannot be read. */

@@ -17,25 +17,34 @@ import java.util.stream.IntStream;
 final class VersionChoice<K, V> {
     private final TableHistory<K, V> history;
     private final LookupTime time;
-    private final String topic;
-    private final String stage;
-    private final Consumer<RuntimeException> onRefusal;
+    private final Asker asker;
     private final List<Cut> earliest;
     private final List<Cut> latest;
 
-    VersionChoice(
-            TableHistory<K, V> history,
-            LookupTime time,
-            BroadcastPast.Table recorded,
-            String stage,
-            Consumer<RuntimeException> onRefusal) {
-        boolean byStamps = time.kind() == LookupTime.Kind.STAMPED;
+    /**
+     * Whom it asks, and about what.
+     *
+     * @param hasDefault whether an answer can be withdrawn
+     */
+    record Asker(String topic, String stage, boolean hasDefault, Consumer<RuntimeException> onRefusal) {}
+
+    private VersionChoice(
+            TableHistory<K, V> history, LookupTime time, Asker asker, List<Cut> earliest, List<Cut> latest) {
         this.history = history;
         this.time = time;
-        this.topic = recorded.topic();
-        this.stage = stage;
-        this.onRefusal = onRefusal;
-        this.earliest = history.versionAt(
+        this.asker = asker;
+        this.earliest = earliest;
+        this.latest = latest;
+    }
+
+    /** There is no doubt about a cut, so it asks only if the cut's rows are gone. */
+    static <K, V> VersionChoice<K, V> at(TableHistory<K, V> history, List<Cut> version, LookupTime time, Asker asker) {
+        return new VersionChoice<>(history, time, asker, version, version);
+    }
+
+    static <K, V> VersionChoice<K, V> byStamps(
+            TableHistory<K, V> history, LookupTime time, BroadcastPast.Table recorded, Asker asker) {
+        List<Cut> earliest = history.versionAt(
                 time.millis(),
                 switch (time.kind()) {
                     case STAMPED -> Reading.STAMPED;
@@ -43,7 +52,10 @@ final class VersionChoice<K, V> {
                     case BRIEFLY_BEHIND, PROMPT, TIMELESS -> Reading.EARLIEST;
                 },
                 recorded);
-        this.latest = byStamps ? earliest : history.versionAt(time.untilMillis(), Reading.EARLIEST, recorded);
+        List<Cut> latest = time.kind() == LookupTime.Kind.STAMPED
+                ? earliest
+                : history.versionAt(time.untilMillis(), Reading.EARLIEST, recorded);
+        return new VersionChoice<>(history, time, asker, earliest, latest);
     }
 
     Optional<Row<K, V>> find(Row.Identity key) {
@@ -72,7 +84,7 @@ final class VersionChoice<K, V> {
                 ("%s would give it one row by Kafka's timestamps, and another by the order of arrival. A timestamp is not the time"
                                 + " of sending. To give each call the rows of its timestamp, even if its key then goes"
                                 + " back to an older table: %s. To give each the latest rows: %s")
-                        .formatted(topic, commandFor(JoinOrder.STAMPS), commandFor(JoinOrder.ARRIVAL)));
+                        .formatted(asker.topic, commandFor(JoinOrder.STAMPS), commandFor(JoinOrder.ARRIVAL)));
     }
 
     private void onLost() {
@@ -80,20 +92,23 @@ final class VersionChoice<K, V> {
                 ("%s may no longer have its row of that time: Kafka has compacted it, or over %d MiB of changes have followed. To give"
                                 + " each call the latest rows: %s. Once the job has caught up, later backlogs get the rows of their time again after: %s")
                         .formatted(
-                                topic,
+                                asker.topic,
                                 TableHistory.MAX_BYTES >> 20,
                                 commandFor(JoinOrder.ARRIVAL),
-                                commandFor(JoinOrder.STAMPS)));
+                                asker.hasDefault
+                                        ? new Remedy.WithdrawJoinOrder(asker.stage).command()
+                                        : commandFor(JoinOrder.STAMPS)));
     }
 
     private String commandFor(JoinOrder order) {
-        return new Remedy.OrderJoin(stage, order).command();
+        return new Remedy.OrderJoin(asker.stage, order).command();
     }
 
     private RuntimeException ask(String why) {
-        RuntimeException question = new JoinOrderException("blocked in a backlog at "
-                + Instant.ofEpochMilli(time.millis()) + ", since the broadcast table " + why);
-        onRefusal.accept(question);
+        String when = time.isLatest() ? "" : " at " + Instant.ofEpochMilli(time.millis());
+        RuntimeException question =
+                new JoinOrderException("blocked in a backlog" + when + ", since the broadcast table " + why);
+        asker.onRefusal.accept(question);
         return question;
     }
 }

@@ -576,7 +576,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         if (timer != null) {
             lookups.beginTimer(ofKey.hash(), timer);
         } else {
-            lookups.beginEvent(ofKey.hash(), Objects.requireNonNull(records), index);
+            lookups.beginEvent(ofKey.hash(), partition, Objects.requireNonNull(records), index);
         }
     }
 
@@ -674,7 +674,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private Outcome joinHeld(CachedKey ofKey, JoinTimer due, JoinState.HeldEvent event) {
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
-        lookups.beginHeld(event.source());
+        lookups.beginHeld(event.source(), event.turn());
         try {
             joinCall.join(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), event);
             if (isTooLarge(ofKey)) {

@@ -46,7 +46,7 @@ final class JoinCall<K, V> {
     /** Returns false if the record is for the stage's function itself. */
     boolean takeRecord(K key, int hash, V value, Records records, int index) throws Exception {
         if (range instanceof JoinInput input) {
-            join.onRecord(input, key, hash, value, records, index);
+            join.onRecord(input, key, hash, value, lookups.turn(), records, index);
             return true;
         }
         return false;
@@ -76,11 +76,12 @@ final class JoinCall<K, V> {
             int index) {
         if (!joins.needsSourceIn(output)) {
             return joins.lookupsNeedSourceIn(output)
-                    ? Envelope.ofEvent(timestampMillis, lookups.passOn(), value)
+                    ? lookups.withTurn(Envelope.ofEvent(timestampMillis, lookups.passOn(), value))
                     : Envelope.ofEvent(timestampMillis, value);
         }
         SourceTime source = timer != null ? sourceOf(timer) : sourceOf(Objects.requireNonNull(records), index);
-        return joins.envelope(output, timestampMillis, source, value);
+        byte[] envelope = joins.envelope(output, timestampMillis, source, value);
+        return joins.lookupsNeedSourceIn(output) ? lookups.withTurn(envelope) : envelope;
     }
 
     private SourceTime sourceOf(Timer timer) {

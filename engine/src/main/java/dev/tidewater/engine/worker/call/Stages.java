@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -61,6 +62,7 @@ public final class Stages {
     private final Joins joins;
     private final InputOrder order;
     private final BroadcastCopies broadcasts;
+    private final RangeLookups.Shared forLookups;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
     /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
@@ -88,6 +90,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         this.joins = new Joins(job, layout, order.clock(), clock);
+        this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, loop::nanos);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             StateAccess.Shared shared = new StateAccess.Shared();
@@ -151,18 +154,17 @@ public final class Stages {
     }
 
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
-    public @Nullable RangeLookups newLookups(Checkpoint start, @Nullable InputProgress progress) {
+    public @Nullable RangeLookups newLookups(Checkpoint start, List<InputQueue> sources, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
         boolean isNew = !layout.hasChangedGraph() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)
                 ? new RangeLookups(
+                        forLookups,
                         job.stages().get(number),
                         number,
-                        broadcasts,
-                        joins,
-                        clock,
+                        sources,
                         progress,
-                        start.broadcastPast(),
+                        start,
                         isNew ? layout.createdMillis() : 0)
                 : null;
     }
@@ -236,7 +238,7 @@ public final class Stages {
                 .formatted(stage.name(), stage.input(), index);
         RecordTimes<?, ?> times = new RecordTimes<>(stage, index, history);
         BoundedLateness.Timestamps accepted = (records, at) ->
-                times.ofAccepted(records, at, lookups == null ? null : lookups.forDryCall(records, at));
+                times.ofAccepted(records, at, lookups == null ? null : lookups.forDryCall(partition, records, at));
         return new BoundedLateness(
                 time,
                 guard.apply(times),

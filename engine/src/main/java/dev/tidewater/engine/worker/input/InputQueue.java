@@ -105,6 +105,7 @@ public final class InputQueue implements RangeInput {
     /** Null unless its topic has gained partitions. */
     private @Nullable SourceFilter filter;
 
+    private @Nullable ReadListener listener;
     private long readOffset;
     private ReadEnds readEnds = ReadEnds.NONE;
 
@@ -179,7 +180,15 @@ public final class InputQueue implements RangeInput {
         problem = Optional.empty();
         retryAtNanos = Long.MIN_VALUE;
         reading = RangeStatus.Reading.UNKNOWN;
+        if (listener != null) {
+            listener.onStart(readOffset);
+        }
         readEarly.forEach(this::offer);
+    }
+
+    /** Must come before {@link #start}. */
+    public void listenWith(ReadListener one) {
+        listener = one;
     }
 
     @Override
@@ -617,7 +626,11 @@ public final class InputQueue implements RangeInput {
                 batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
         awaitedRecordBytes = 0;
         if (readOffset < records.nextOffset()) {
-            Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start);
+            Watermark[] beforeAll = listener == null || rule == null ? null : new Watermark[records.count()];
+            Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start, beforeAll);
+            if (listener != null && start != null) {
+                listener.onRead(records, readOffset, share.untilOffset, beforeAll, share.count > 0);
+            }
             readOffset = share.untilOffset;
             if (shares.isEmpty() && readOffset == records.nextOffset()) {
                 awaitedRecordBytes = batch.bytes() / Math.max(1, records.count());
@@ -670,6 +683,9 @@ public final class InputQueue implements RangeInput {
     }
 
     void raiseWatermark(long watermark) {
+        if (listener != null && !readWatermark.hasReached(watermark)) {
+            listener.onRaise(readOffset, readWatermark);
+        }
         readWatermark = readWatermark.raisedTo(watermark);
     }
 
@@ -684,7 +700,9 @@ public final class InputQueue implements RangeInput {
         return new Share(batch, indices, null, null, count, batch.records().nextOffset());
     }
 
-    private Share timedShareOf(InputBatch batch, WatermarkRule clock, Checkpoint from) {
+    /** @param beforeAll is filled with the watermark before each record, of any key */
+    private Share timedShareOf(
+            InputBatch batch, WatermarkRule clock, Checkpoint from, Watermark @Nullable [] beforeAll) {
         Records records = batch.records();
         int[] indices = new int[records.count()];
         Watermark[] beforeEach = new Watermark[indices.length];
@@ -713,6 +731,9 @@ public final class InputQueue implements RangeInput {
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;
+            }
+            if (beforeAll != null) {
+                beforeAll[i] = before;
             }
             readWatermark = clock.raise(before, after, records, i);
             if (isOwn(batch, i) && (!whole || clock.isEvent(records, i))) {

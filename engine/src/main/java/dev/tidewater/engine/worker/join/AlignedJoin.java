@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -44,8 +45,11 @@ public final class AlignedJoin<K, V> {
         this.context = context;
     }
 
-    /** @param value the record's, decoded */
-    public void onRecord(JoinInput input, K key, int hash, V value, Records records, int index) throws Exception {
+    /**
+     * @param value the record's, decoded
+     * @param turn for the lookups in broadcast tables that follow
+     */
+    public void onRecord(JoinInput input, K key, int hash, V value, Optional<Turn> turn, Records records, int index) throws Exception {
         TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
@@ -64,7 +68,7 @@ public final class AlignedJoin<K, V> {
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
         } else {
-            hold(input, source, offset, Arrays.copyOfRange(records.data(), start, end), summary);
+            hold(input, source, turn, offset, Arrays.copyOfRange(records.data(), start, end), summary);
         }
     }
 
@@ -120,7 +124,7 @@ public final class AlignedJoin<K, V> {
         return unseen.map(change -> change.getValue().value());
     }
 
-    private void hold(JoinInput input, SourceTime source, long offset, byte[] value, Summary summary) {
+    private void hold(JoinInput input, SourceTime source, Optional<Turn> turn, long offset, byte[] value, Summary summary) {
         long number = summary.nextEvent();
         long dueMillis = Math.max(source.readMillis(), summary.lastDueMillis());
         long holdMillis = Math.max(context.timestampMillis(), context.timers().watermarkMillis() + 1);
@@ -134,6 +138,7 @@ public final class AlignedJoin<K, V> {
                                 holdMillis,
                                 input.streamMillis(),
                                 SourceMark.of(context),
+                                turn,
                                 value));
         context.timers().set(new JoinTimer(JoinTimer.Kind.JOIN, dueMillis, number).toTimer());
         if (hasEventTime) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
@@ -143,6 +144,7 @@ public final class JoinState {
      * @param holdMillis the time of its {@link JoinTimer.Kind#WATERMARK} timer, if the stage has event time
      * @param streamMillis the stream's progress when it arrived, so that it and all later events were sent after this
      * @param mark if there is one, the offset is stored with its bits inverted
+     * @param turn if there is one, the offset is stored with a high bit set
      * @param value as it was in the join's topic
      */
     public record HeldEvent(
@@ -152,30 +154,45 @@ public final class JoinState {
             long holdMillis,
             long streamMillis,
             Optional<SourceMark> mark,
+            Optional<Turn> turn,
             byte[] value) {
+        private static final long HAS_TURN = 1L << 62;
+
         private byte[] toBytes() {
             int markBytes = mark.isPresent() ? SourceMark.BYTES : 0;
+            Optional<byte[]> encoded = turn.map(Turn.FORMAT::encode);
+            int turnBytes = encoded.map(bytes -> Integer.BYTES + bytes.length).orElse(0);
+            long flagged = turn.isPresent() ? offset | HAS_TURN : offset;
             ByteBuffer out = source.writeTo(
-                            ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + markBytes + value.length))
-                    .putLong(mark.isPresent() ? ~offset : offset)
+                            ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + markBytes + turnBytes + value.length))
+                    .putLong(mark.isPresent() ? ~flagged : flagged)
                     .putLong(timestampMillis)
                     .putLong(holdMillis)
                     .putLong(streamMillis);
             mark.ifPresent(present -> present.writeTo(out));
+            encoded.ifPresent(bytes -> out.putInt(bytes.length).put(bytes));
             return out.put(value).array();
         }
 
         private static HeldEvent read(ByteBuffer in) {
             SourceTime source = SourceTime.readFrom(in);
             long stored = in.getLong();
+            long flagged = stored < 0 ? ~stored : stored;
             return new HeldEvent(
                     source,
-                    stored < 0 ? ~stored : stored,
+                    flagged & ~HAS_TURN,
                     in.getLong(),
                     in.getLong(),
                     in.getLong(),
                     stored < 0 ? Optional.of(SourceMark.readFrom(in)) : Optional.empty(),
+                    (flagged & HAS_TURN) != 0 ? Optional.of(readTurn(in)) : Optional.empty(),
                     rest(in));
+        }
+
+        private static Turn readTurn(ByteBuffer in) {
+            byte[] bytes = new byte[in.getInt()];
+            in.get(bytes);
+            return Turn.FORMAT.decode(bytes);
         }
     }
 

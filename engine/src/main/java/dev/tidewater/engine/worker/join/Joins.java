@@ -91,6 +91,11 @@ public final class Joins {
         return !toLookups.isEmpty() && topology.has(Feature.BROADCAST_VERSIONS);
     }
 
+    /** Whether the job's present feature level has it. */
+    public boolean has(Feature feature) {
+        return topology.has(feature);
+    }
+
     public boolean leadsToLookups(int stage) {
         return toLookups.include(stage);
     }

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.order;
 
+import java.util.function.LongSupplier;
+import dev.tidewater.engine.worker.broadcast.RangeTurns;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
 import dev.tidewater.engine.port.Loop;
@@ -29,6 +31,7 @@ public final class TableGate implements Gate {
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
     private final @Nullable RecordWindows windows;
+    private final @Nullable RangeTurns turns;
     private final BroadcastRecorder recorder;
     private boolean isStopped;
 
@@ -48,6 +51,7 @@ public final class TableGate implements Gate {
         this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
         this.broadcasts = broadcasts;
         this.windows = progress instanceof ConfirmedEnds ends ? ends.windows() : null;
+        this.turns = lookups == null ? null : lookups.turns();
         this.recorder = new BroadcastRecorder(lookups);
     }
 
@@ -77,13 +81,33 @@ public final class TableGate implements Gate {
     public boolean admitsEvent() {
         // The window is asked for first, so that its question to Kafka goes out with that of the tables.
         boolean hasWindow = windows == null || windows.admits(input.headBatch(), input.headIndex());
-        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs)) && areTablesReadFor(input.headBatch()) && hasWindow;
+        boolean hasTurn =
+                turns == null || (turns.admits(input.headBatch(), input.headIndex()) && turns.admits(input.lazyWatermark()));
+        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs)) && areTablesReadFor(input.headBatch()) && hasWindow && hasTurn;
     }
 
     /** Whether the events of a batch may be started ahead of their turns. */
     public boolean admitsAhead(InputBatch batch) {
         boolean hasWindows = windows == null || windows.admits(batch);
-        return areTablesReadFor(batch) && hasWindows;
+        boolean hasTurns = turns == null || turns.admits(batch, batch.records().count() - 1);
+        return areTablesReadFor(batch) && hasWindows && hasTurns;
+    }
+
+    /** How much of its input's watermark the range may act on. */
+    public long cap(long watermark) {
+        return turns == null ? watermark : turns.cap(watermark);
+    }
+
+    /** Timers in event time up to this may be started ahead. */
+    public long readWatermark() {
+        return Math.min(input.readWatermark(), turns == null ? Long.MAX_VALUE : turns.knownWatermark());
+    }
+
+    /** Says that no timer in event time is left up to a time, which it asks for only if it matters. */
+    public void onFiredThrough(LongSupplier watermark) {
+        if (turns != null && !isStopped) {
+            turns.onFiredThrough(watermark.getAsLong());
+        }
     }
 
     private boolean areTablesReadFor(InputBatch batch) {

@@ -102,7 +102,7 @@ final class CallWindow implements StartedCalls {
         // A timer's lookup time is known only once the event that makes it due has taken effect.
         this.foresight = timers == null || lookups != null ? null : new TimerForesight(timers, keys);
         this.keys = keys;
-        this.calls = new PendingCalls(taskContext, input, timers);
+        this.calls = new PendingCalls(taskContext, input, timers, tables::cap);
         this.runner = new CallRunner(
                 taskContext,
                 cache,
@@ -410,7 +410,7 @@ final class CallWindow implements StartedCalls {
         haveEventsAdvanced = false;
         long nowMillis = nowMillis(timers.nowMillis());
         Timer.Domain domain = calls.hasProcessingTimers() ? Timer.Domain.PROCESSING_TIME : Timer.Domain.EVENT_TIME;
-        long limitMillis = calls.hasProcessingTimers() ? nowMillis : input.readWatermark();
+        long limitMillis = calls.hasProcessingTimers() ? nowMillis : tables.readWatermark();
         timers.lookAhead(domain, limitMillis, timer -> calls.of(timer) != null || addTimer(timer, nowMillis));
         if (foresight != null && foresight.isInUse() && domain == Timer.Domain.EVENT_TIME) {
             for (PendingCall event : calls.events()) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import java.util.function.LongUnaryOperator;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -44,6 +45,9 @@ final class PendingCalls {
     private final ServiceRequests services;
     private final boolean isKeyed;
 
+    /** Says how much of the input's watermark may be acted on. */
+    private final LongUnaryOperator cap;
+
     /** Timers are found late and go first, so they must not depend on what the events behind them leave. */
     final RunAheadBudget.Share eventShare;
 
@@ -65,7 +69,8 @@ final class PendingCalls {
     private long frozenWatermark;
     private long frozenNowMillis;
 
-    PendingCalls(TaskContext taskContext, RangeInput input, @Nullable RangeTimers timers) {
+    PendingCalls(TaskContext taskContext, RangeInput input, @Nullable RangeTimers timers, LongUnaryOperator cap) {
+        this.cap = cap;
         this.input = input;
         this.timers = timers;
         this.services = taskContext.services();
@@ -96,7 +101,7 @@ final class PendingCalls {
 
     /** Event-time timers up to this go before the next event. */
     long watermark() {
-        return processingTimers > 0 ? frozenWatermark : input.watermark();
+        return processingTimers > 0 ? frozenWatermark : cap.applyAsLong(input.watermark());
     }
 
     /** Processing-time timers up to this go before the next event. */

@@ -45,10 +45,8 @@ public final class RangeMarks {
 
     /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
     public long firedThrough() {
-        return ProposedWatermark.orNone(
-                timers == null
-                        ? position.watermark()
-                        : timers.firedThrough(position.isStopped() ? position.watermark() : calls.watermark()));
+        long watermark = position.isStopped() ? position.watermark() : calls.watermark();
+        return ProposedWatermark.orNone(timers == null ? watermark : timers.firedThrough(watermark));
     }
 
     /** As {@link #firedThrough}, for a mark that may be sent. */

@@ -167,6 +167,7 @@ public final class RangeProcessor {
         if (tables.tickRecorder(checkpoints.sealed())) {
             committer.commitSoon();
         }
+        tables.onFiredThrough(marks::firedThrough);
         reporter.measureLoad();
         if (timers != null) {
             tables.tickJoin(timers);

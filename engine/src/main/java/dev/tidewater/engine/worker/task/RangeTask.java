@@ -414,15 +414,16 @@ public final class RangeTask implements Participant {
                             start,
                             taskContext.stages().of(range().partition()).stage().partitioner());
         }
+        List<InputQueue> queues = merged == null ? List.of(input) : merged.queues().toList();
         InputProgress progress = taskContext
                 .stages()
                 .joins()
                 .newProgress(
-                        merged == null ? List.of(input) : merged.queues().toList(),
+                        queues,
                         start,
                         taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
-        RangeLookups lookups = taskContext.stages().newLookups(start, progress);
+        RangeLookups lookups = taskContext.stages().newLookups(start, queues, progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
                 taskContext.migration(),

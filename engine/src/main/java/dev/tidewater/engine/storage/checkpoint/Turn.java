@@ -1,0 +1,52 @@
+package dev.tidewater.engine.storage.checkpoint;
+
+import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.WireFormat;
+import java.util.Optional;
+
+/**
+ * Which version of the broadcast tables a call is to see, and its place among the calls that see other versions. The range that reads
+ * a record from the job's input gives it one, and it travels with all that the record causes.
+ *
+ * @param dueMillis every record with an earlier cut had reached Kafka by this time of the {@link dev.tidewater.engine.time.ProgressClock}.
+ *     It never falls from one record of a key to the next
+ * @param cut a table that it lacks is looked at by timestamps
+ * @param upTo present if nobody saw the record arrive. The cut is then the least that the call sees, and this is the most
+ */
+public record Turn(
+        @Field(1) long dueMillis,
+        @Field(2) TableCut cut,
+        @Field(3) Optional<TableCut> upTo) {
+    public static final Turn NONE = new Turn(Long.MIN_VALUE, TableCut.NONE);
+
+    /** As envelopes and held records have it. */
+    public static final WireFormat<Turn> FORMAT = new WireFormat<>(Turn.class, 1);
+
+    public Turn(long dueMillis, TableCut cut) {
+        this(dueMillis, cut, Optional.empty());
+    }
+
+    /** Whether its cut has a change that the other's lacks. */
+    public boolean seesMoreThan(Turn other) {
+        return !other.cut.includes(cut);
+    }
+
+    public Turn dueAt(long millis) {
+        return millis == dueMillis ? this : new Turn(millis, cut, upTo);
+    }
+
+    /** The first turn that comes before neither. It is this very one if the other adds nothing. */
+    public Turn raisedTo(Turn other) {
+        if (other.dueMillis <= dueMillis && upTo.isEmpty() && !other.seesMoreThan(this)) {
+            return this;
+        }
+        return new Turn(Math.max(dueMillis, other.dueMillis), other.cut.laterOf(cut));
+    }
+
+    /** As {@link #raisedTo}, but without the tables that the later of the two lacks, which may have changed. On a tie, the other is later. */
+    public Turn followedBy(Turn other) {
+        Turn both = raisedTo(other);
+        TableCut known = both.cut.onlyTablesOf(other.dueMillis >= dueMillis ? other.cut : cut);
+        return known.equals(both.cut) ? both : new Turn(both.dueMillis, known);
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.worker.input.InputBatch;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. */
+final class InputTurns implements TurnSource {
+    private final List<PartitionTurns> sources;
+    private final WindowCuts cuts;
+
+    /** @param dueMillis no turn is due before this, since an earlier owner may have given that */
+    InputTurns(
+            List<InputQueue> queues,
+            ConfirmedEnds ends,
+            WindowCuts cuts,
+            TurnSteps steps,
+            long dueMillis,
+            BooleanSupplier areGiven) {
+        this.cuts = cuts;
+        this.sources = queues.stream()
+                .map(queue -> {
+                    PartitionTurns turns = new PartitionTurns(queue, ends.windows(), cuts, steps, dueMillis, areGiven);
+                    queue.listenWith(turns);
+                    return turns;
+                })
+                .toList();
+    }
+
+    @Override
+    public Turn turnOf(int partition, Records records, int index) {
+        return of(partition).turnAt(records.offsets()[index]);
+    }
+
+    @Override
+    public boolean admits(InputBatch batch, long offset) {
+        return of(batch.partition()).advanceThrough(offset);
+    }
+
+    @Override
+    public long watermarkLimit() {
+        long limit = Long.MAX_VALUE;
+        for (int i = 0; i < sources.size(); i++) {
+            if (!sources.get(i).catchUp()) {
+                limit = Math.min(limit, sources.get(i).knownWatermark());
+            }
+        }
+        return limit;
+    }
+
+    @Override
+    public long knownWatermark() {
+        return sources.stream().mapToLong(PartitionTurns::knownWatermark).min().orElseThrow();
+    }
+
+    /** Whether the turns of its records rise in the order in which it processes them. */
+    boolean hasOneSource() {
+        return sources.size() == 1;
+    }
+
+    long aheadMillis() {
+        return cuts.aheadMillis();
+    }
+
+    Stream<TurnStep> stepsForUnknown() {
+        return sources.stream().flatMap(source -> source.stepForUnknown().stream());
+    }
+
+    private PartitionTurns of(int partition) {
+        for (int i = 0; i < sources.size(); i++) {
+            if (sources.get(i).partition() == partition) {
+                return sources.get(i);
+            }
+        }
+        throw new IllegalArgumentException("the range reads no partition with the id " + partition);
+    }
+}

@@ -1,0 +1,275 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.worker.input.InputQueue;
+import dev.tidewater.engine.worker.input.ReadListener;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Goes through what one range has read of one input partition, in order, and gives each record its {@link Turn}. Wherever the cut rises,
+ * it notes the watermark before that record as a {@link TurnStep}. Other ranges' records count too, since they raise the same watermark.
+ */
+final class PartitionTurns implements ReadListener {
+    /** Batches with none of the range's records are in no budget. Beyond so many, the last record of a row stands for all. */
+    private static final int MAX_FOREIGN_BATCHES = 16;
+
+    /** Something that the queue has taken, and whose turn is still to be found. */
+    private sealed interface Pending {
+        long offset();
+
+        @Nullable
+        Watermark before();
+    }
+
+    private static final class Read implements Pending {
+        final Records records;
+        final int until;
+        final Watermark @Nullable [] befores;
+        final boolean hasOwn;
+        int next;
+
+        Read(Records records, int from, int until, Watermark @Nullable [] befores, boolean hasOwn) {
+            this.records = records;
+            this.next = from;
+            this.until = until;
+            this.befores = befores;
+            this.hasOwn = hasOwn;
+        }
+
+        @Override
+        public long offset() {
+            return records.offsets()[next];
+        }
+
+        @Override
+        public @Nullable Watermark before() {
+            return befores == null ? null : befores[next];
+        }
+    }
+
+    /**
+     * A watermark that the clock has raised, or records that have been let go. It gets the cut of a poll that began afterwards.
+     *
+     * @param offset it lies just after this
+     */
+    private record Raise(long offset, Watermark before, long poll) implements Pending {}
+
+    private final InputQueue queue;
+    private final int partition;
+    private final RecordWindows windows;
+    private final WindowCuts cuts;
+    private final TurnSteps steps;
+    private final BooleanSupplier areGiven;
+    private final Deque<Pending> pending = new ArrayDeque<>();
+
+    /** By the offset from which each counts. */
+    private final TreeMap<Long, Turn> turns = new TreeMap<>();
+
+    /** The latest of all turns so far. At first it has no cut, so that the first record makes a step. */
+    private Turn running;
+
+    private long foundUntil = Long.MIN_VALUE;
+    private int foreignBatches;
+
+    /** The last window that was found and when, and whether the tables have been seen to reach it. */
+    private @Nullable RecordWindow window;
+
+    private long windowNanos;
+    private boolean isWindowReady;
+
+    PartitionTurns(
+            InputQueue queue,
+            RecordWindows windows,
+            WindowCuts cuts,
+            TurnSteps steps,
+            long dueMillis,
+            BooleanSupplier areGiven) {
+        this.queue = queue;
+        this.partition = queue.range().partition();
+        this.windows = windows;
+        this.cuts = cuts;
+        this.steps = steps;
+        this.areGiven = areGiven;
+        this.running = new Turn(dueMillis, TableCut.NONE);
+    }
+
+    int partition() {
+        return partition;
+    }
+
+    @Override
+    public void onRead(
+            Records records, long fromOffset, long untilOffset, Watermark @Nullable [] before, boolean hasOwn) {
+        int from = indexOf(records, Math.max(fromOffset, foundUntil));
+        int until = indexOf(records, untilOffset);
+        if (from >= until || !areGiven.getAsBoolean()) {
+            return;
+        }
+        if (hasOwn || (before != null && foreignBatches < MAX_FOREIGN_BATCHES)) {
+            foreignBatches += hasOwn ? 0 : 1;
+            pending.add(new Read(records, from, until, before, hasOwn));
+            keepWindows();
+        } else if (before != null) {
+            onRaise(untilOffset, Watermark.of(before[from].millis()));
+        }
+    }
+
+    @Override
+    public void onRaise(long offset, Watermark before) {
+        if (areGiven.getAsBoolean()) {
+            // The first must not be put off for ever.
+            boolean isRepeat = pending.size() > 1 && pending.getLast() instanceof Raise;
+            Watermark lowest = isRepeat ? ((Raise) pending.removeLast()).before : before;
+            pending.add(new Raise(offset - 1, lowest, cuts.askForCut()));
+        }
+    }
+
+    @Override
+    public void onStart(long offset) {
+        stepForAllBefore(offset).ifPresent(step -> {
+            steps.add(step);
+            running = step.turn();
+        });
+        pending.clear();
+        foreignBatches = 0;
+    }
+
+    /** {@link Turn#NONE} unless it has been found. */
+    Turn turnAt(long offset) {
+        Map.Entry<Long, Turn> run = offset < foundUntil ? turns.floorEntry(offset) : null;
+        return run == null ? Turn.NONE : run.getValue();
+    }
+
+    /** No record from the position on has a turn that is due earlier. */
+    long dueMillis() {
+        return turnAt(Math.min(queue.position(), foundUntil - 1)).dueMillis();
+    }
+
+    /** Finds the turns up to and with an offset. Returns false if it has to wait for one. */
+    boolean advanceThrough(long offset) {
+        while (!pending.isEmpty() && pending.getFirst().offset() <= offset) {
+            if (!takeFirst()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Finds the turns of all that lies before the position. Returns false if it has to wait for one. */
+    boolean catchUp() {
+        return pending.isEmpty() || advanceThrough(queue.position() - 1);
+    }
+
+    /** Up to here the watermark was raised by records whose turns are known. */
+    long knownWatermark() {
+        Watermark before = pending.isEmpty() ? null : pending.getFirst().before();
+        return before == null ? Long.MAX_VALUE : before.millis();
+    }
+
+    /** For a checkpoint, whose next owner will not see the records before it. Their timers are left to see the latest tables. */
+    Optional<TurnStep> stepForUnknown() {
+        return stepForAllBefore(queue.position());
+    }
+
+    private Optional<TurnStep> stepForAllBefore(long offset) {
+        return Optional.ofNullable(pending.peekFirst())
+                .filter(first -> first.offset() < offset)
+                .map(Pending::before)
+                .map(before -> new TurnStep(before.atLeast(), new Turn(running.dueMillis(), TableCut.NONE)));
+    }
+
+    private boolean takeFirst() {
+        Pending first = pending.getFirst();
+        boolean isNew = switch (first) {
+            case Read read -> meet(windows.find(partition, read.records, read.next));
+            case Raise raise -> meet(cuts.windowOfPoll(raise.poll));
+        };
+        if (window == null || !isWindowReady) {
+            return false;
+        }
+        switch (first) {
+            case Read read -> {
+                if (isNew || !WindowCuts.isExact(window)) {
+                    take(read, cuts.turnOf(window, windowNanos, read.records, read.next));
+                }
+                foundUntil = read.offset() + 1;
+                if (++read.next == read.until) {
+                    foreignBatches -= read.hasOwn ? 0 : 1;
+                    removeFirst();
+                }
+            }
+            case Raise raise -> {
+                rise(raise, cuts.exactTurnOf(window));
+                window = null;
+                removeFirst();
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether the window has only now become ready. */
+    private boolean meet(@Nullable RecordWindow found) {
+        if (!Objects.equals(found, window)) {
+            // The window of a poll has the present time, and must not begin its wait afresh.
+            windowNanos = found != null && window != null && !isWindowReady ? windowNanos : cuts.nanos();
+            window = found;
+            isWindowReady = false;
+        }
+        boolean wasReady = isWindowReady;
+        isWindowReady = wasReady || (found != null && cuts.isReadyFor(found, windowNanos));
+        return isWindowReady && !wasReady;
+    }
+
+    private void take(Read read, Turn own) {
+        rise(read, own);
+        Turn turn = own.dueAt(running.dueMillis());
+        if (turns.isEmpty() || !turn.equals(turns.lastEntry().getValue())) {
+            turns.put(read.offset(), turn);
+            Long current = turns.floorKey(queue.position());
+            if (current != null) {
+                turns.headMap(current).clear();
+            }
+        }
+    }
+
+    private void rise(Pending at, Turn own) {
+        Turn next = running.followedBy(own.dueAt(Math.max(own.dueMillis(), running.dueMillis())));
+        if (!next.cut().equals(running.cut())) {
+            running = next;
+            Watermark before = at.before();
+            if (before != null) {
+                steps.add(new TurnStep(before.millis(), next));
+            }
+        }
+    }
+
+    private void removeFirst() {
+        pending.removeFirst();
+        keepWindows();
+    }
+
+    private void keepWindows() {
+        windows.keepFrom(
+                partition,
+                pending.isEmpty() ? Long.MAX_VALUE : pending.getFirst().offset());
+    }
+
+    private static int indexOf(Records records, long offset) {
+        int found = Arrays.binarySearch(records.offsets(), 0, records.count(), offset);
+        return found >= 0 ? found : -1 - found;
+    }
+}

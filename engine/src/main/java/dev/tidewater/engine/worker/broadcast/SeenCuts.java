@@ -1,0 +1,64 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors;
+import java.util.List;
+import java.util.Optional;
+
+/** The cuts that one range's keys have seen, so that none goes back to an older table. The tables must be ready to be looked at. */
+final class SeenCuts {
+    private final RecordedTables tables;
+    private final StampRule stamps;
+
+    /** Of these turns only the cuts matter. */
+    private final KeyFloors<Turn> floors;
+
+    /** Whether calls have gone by timestamps, so that only the {@link StampRule} knows what they saw. */
+    private boolean isOutdated;
+
+    private long sinceMillis;
+
+    SeenCuts(RecordedTables tables, StampRule stamps, BroadcastPast past) {
+        this.tables = tables;
+        this.stamps = stamps;
+        this.floors = KeyFloors.of(past.seen().orElse(new TurnFloors(Turn.NONE, List.of())));
+        this.isOutdated = past.seen().isEmpty();
+        this.sinceMillis = past.sinceMillis();
+    }
+
+    TableCut of(int hash) {
+        refresh();
+        return floors.of(hash).cut();
+    }
+
+    void raise(int hash, TableCut cut) {
+        floors.raise(hash, floorOf(cut));
+    }
+
+    void onCallByStamps() {
+        isOutdated = true;
+    }
+
+    /** Empty while the times of the {@link StampRule} say more. */
+    Optional<TurnFloors> toStore() {
+        return isOutdated ? Optional.empty() : Optional.of(KeyFloors.toStore(floors));
+    }
+
+    void refresh() {
+        if (isOutdated) {
+            isOutdated = false;
+            stamps.passFloorsTo(floors, millis -> floorOf(tables.cutAt(millis)));
+        }
+        if (sinceMillis != tables.sinceMillis()) {
+            // A table has been added, filled again or mended. The events that have waited for that see it done.
+            sinceMillis = tables.sinceMillis();
+            floors.raiseAll(floorOf(tables.cutAt(sinceMillis)));
+        }
+    }
+
+    private static Turn floorOf(TableCut cut) {
+        return new Turn(Turn.NONE.dueMillis(), cut);
+    }
+}

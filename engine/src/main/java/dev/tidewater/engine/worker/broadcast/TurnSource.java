@@ -1,0 +1,20 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.worker.input.InputBatch;
+
+/** Where one range's records get their turns: from their windows, or from the stage that sent them. */
+sealed interface TurnSource permits InputTurns, SentTurns {
+    /** {@link Turn#NONE} if the record has none. */
+    Turn turnOf(int partition, Records records, int index);
+
+    /** Whether the turns of a batch's records are known, up to and with an offset. If not, it sets about finding them. */
+    boolean admits(InputBatch batch, long offset);
+
+    /** The highest watermark that the range may act on at its position. */
+    long watermarkLimit();
+
+    /** The highest watermark whose turn is known, also among the records that the range has only read. */
+    long knownWatermark();
+}

@@ -1,0 +1,123 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * For each watermark, the turn that it needs: the latest of all the {@link TurnStep}s below it. Both rise from one step to the next.
+ *
+ * <p>When there are too many, neighbours are joined into one with the lower watermark and the later turn. A timer may then see a later
+ * table than it should, but never an earlier one.
+ */
+public final class TurnSteps {
+    static final int MAX_STEPS = 4096;
+
+    private final List<TurnStep> steps = new ArrayList<>();
+
+    /** Later stages may have been told of the steps below this watermark, so those stay as they are. */
+    private long toldWatermark = Long.MIN_VALUE;
+
+    public void add(TurnStep step) {
+        int place = countBelow(step.watermark());
+        Turn turn = step.turn();
+        if (place < steps.size() && steps.get(place).watermark() == step.watermark()) {
+            turn = steps.remove(place).turn().followedBy(turn);
+        }
+        steps.add(place, new TurnStep(step.watermark(), turn));
+        tidyFrom(place);
+        if (steps.size() > MAX_STEPS) {
+            List<TurnStep> untold = steps.subList(Math.min(countBelow(toldWatermark), MAX_STEPS / 2), steps.size());
+            List<TurnStep> fewer = joined(untold, untold.size() / 2);
+            untold.clear();
+            steps.addAll(fewer);
+        }
+    }
+
+    /** The steps with watermarks from one time until just before another. */
+    public List<TurnStep> between(long fromWatermark, long untilWatermark) {
+        int from = countBelow(fromWatermark);
+        return List.copyOf(steps.subList(from, Math.max(from, countBelow(untilWatermark))));
+    }
+
+    /** The turn that a watermark needs to reach a time, unless no step lies below that. */
+    Optional<Turn> turnFor(long millis) {
+        int below = countBelow(millis);
+        return below == 0 ? Optional.empty() : Optional.of(steps.get(below - 1).turn());
+    }
+
+    /** The highest watermark that needs no turn which is due at a time or later. */
+    long watermarkBefore(long dueMillis) {
+        int earlier = countDueBefore(dueMillis);
+        return earlier == steps.size() ? Long.MAX_VALUE : steps.get(earlier).watermark();
+    }
+
+    /** The last time at which a turn may be due that the same watermark comes before. */
+    long lastDueLike(long dueMillis) {
+        int earlier = countDueBefore(dueMillis);
+        return earlier == steps.size() ? Long.MAX_VALUE : steps.get(earlier).turn().dueMillis();
+    }
+
+    Turn last() {
+        return steps.isEmpty() ? Turn.NONE : steps.getLast().turn();
+    }
+
+    void onTold(long watermark) {
+        toldWatermark = Math.max(toldWatermark, watermark);
+    }
+
+    /** Forgets the steps below a watermark that are due before a time, apart from the last of them. */
+    void forget(long watermark, long dueMillis) {
+        int passed = Math.min(countBelow(watermark), countDueBefore(dueMillis));
+        if (passed > 1) {
+            steps.subList(0, passed - 1).clear();
+        }
+    }
+
+    /** No more than so many that say at least as much. */
+    List<TurnStep> atMost(int count) {
+        return joined(steps, count);
+    }
+
+    private static List<TurnStep> joined(List<TurnStep> steps, int count) {
+        if (steps.size() <= count) {
+            return List.copyOf(steps);
+        }
+        int each = Math.ceilDiv(steps.size(), count);
+        List<TurnStep> fewer = new ArrayList<>(count);
+        for (int from = 0; from < steps.size(); from += each) {
+            Turn last = steps.get(Math.min(from + each, steps.size()) - 1).turn();
+            fewer.add(new TurnStep(steps.get(from).watermark(), last));
+        }
+        return List.copyOf(fewer);
+    }
+
+    /** Raises a new step and those after it to their predecessors, and joins neighbours with one cut. */
+    private void tidyFrom(int place) {
+        for (int i = Math.max(place, 1); i < steps.size(); ) {
+            TurnStep before = steps.get(i - 1);
+            TurnStep step = steps.get(i);
+            Turn raised = before.turn().followedBy(step.turn());
+            if (raised.equals(before.turn())) {
+                steps.remove(i);
+            } else if (raised.cut().equals(before.turn().cut()) && before.watermark() >= toldWatermark) {
+                steps.set(i - 1, new TurnStep(before.watermark(), raised));
+                steps.remove(i);
+            } else if (i > place && raised.equals(step.turn())) {
+                return;
+            } else {
+                steps.set(i++, new TurnStep(step.watermark(), raised));
+            }
+        }
+    }
+
+    private int countBelow(long watermark) {
+        return PartitionChanges.countWhile(steps, step -> step.watermark() < watermark);
+    }
+
+    private int countDueBefore(long millis) {
+        return PartitionChanges.countWhile(steps, step -> step.turn().dueMillis() < millis);
+    }
+}

@@ -1,0 +1,132 @@
+package dev.tidewater.engine.worker.broadcast;
+
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.SourceTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a record's window into a {@link Turn}, for a range that reads one of the job's inputs.
+ *
+ * <p>Outside a gap, that is the cut at the end of the window. In a gap, timestamps choose between the cuts at its two ends. A backfill, and
+ * a table that cannot be read, get no cut, and so are left to the stage of the lookup.
+ */
+final class WindowCuts {
+    /** A table that only a later stage reads holds this one up for no longer, once it has been loaded. */
+    private static final long PATIENCE_NANOS =
+            Duration.ofMillis(SourceTime.PROMPT_MILLIS).toNanos();
+
+    private final RangeLookups.Shared shared;
+    private final StampRule stamps;
+    private final List<TableCopy<?, ?>> own;
+    private final List<TableCopy<?, ?>> all;
+
+    WindowCuts(RangeLookups.Shared shared, Stage<?, ?> stage, StampRule stamps, BroadcastPast past) {
+        this.shared = shared;
+        this.stamps = stamps;
+        this.own = shared.copies().readBy(stage);
+        this.all = shared.copies().onTheWayOf(stage);
+        past.turns().ifPresent(turns -> all.stream()
+                .filter(copy -> !own.contains(copy))
+                .forEach(copy -> copy.recallAhead(turns.aheadMillis())));
+    }
+
+    /** Whether all the records of a window have one turn. */
+    static boolean isExact(RecordWindow window) {
+        return !window.isGap() || (!window.cut().tables().isEmpty() && window.cut().equals(window.cutBefore()));
+    }
+
+    long nanos() {
+        return shared.nanos().getAsLong();
+    }
+
+    /**
+     * Whether the worker's copies have come far enough for the records of a window.
+     *
+     * @param knownNanos when the window was first found
+     */
+    boolean isReadyFor(RecordWindow window, long knownNanos) {
+        boolean isReady = haveOwnTablesReached(window.cut(), knownNanos);
+        if (!isExact(window)) {
+            for (TableCopy<?, ?> copy : all) {
+                boolean isGivenUp = copy.isShown()
+                        ? nanos() - knownNanos > PATIENCE_NANOS
+                        : copy.problems().findAny().isPresent();
+                isReady &= copy.covers(window.cut(), knownNanos) || isGivenUp;
+            }
+        }
+        return isReady && (isExact(window) || stamps.isReady());
+    }
+
+    /** For a watermark that the clock has raised, with no record. */
+    long askForCut() {
+        return shared.order().cuts().askSoon();
+    }
+
+    /** The present as a window, or null until the cut has come. */
+    @Nullable
+    RecordWindow windowOfPoll(long poll) {
+        TableCut cut = shared.order().cuts().cutOf(poll);
+        long nowMillis = shared.order().clock().nowMillis();
+        return cut == null ? null : new RecordWindow(nowMillis, nowMillis, false, cut, cut);
+    }
+
+    Turn turnOf(RecordWindow window, long knownNanos, Records records, int index) {
+        if (isExact(window)) {
+            return exactTurnOf(window);
+        }
+        LookupTime time = stamps.timeInGap(records, index, window);
+        if (time.isLatest()) {
+            return new Turn(window.byMillis(), TableCut.NONE, Optional.of(window.cut()));
+        }
+        long millis = time.onClockAheadBy(aheadMillis()).untilMillis();
+        TableCut guess = TableCut.NONE;
+        for (TableCopy<?, ?> copy : all) {
+            if (copy.covers(window.cut(), knownNanos)) {
+                guess = guess.orElse(copy.cutAt(millis, Optional.empty()));
+            }
+        }
+        TableCut cut = guess.earlierOf(window.cut()).laterOf(window.cutBefore()).onlyTablesOf(guess);
+        long sentMillis = shared.order().clock().nowMillis() - (shared.clock().lowestMillis() - time.untilMillis());
+        long dueMillis = Math.max(window.afterMillis(), Math.min(sentMillis, window.byMillis()));
+        return new Turn(dueMillis, cut, Optional.of(window.cut()));
+    }
+
+    long aheadMillis() {
+        long most = 0;
+        for (TableCopy<?, ?> copy : all) {
+            most = Math.max(most, copy.aheadMillis());
+        }
+        return most;
+    }
+
+    /** If the worker had the cut's last change long before the record came, the senders' progress may have passed that time already. */
+    Turn exactTurnOf(RecordWindow window) {
+        TableCut cut = window.cut();
+        long nowNanos = nanos();
+        long ageNanos = Long.MAX_VALUE;
+        for (TableCopy<?, ?> copy : all) {
+            OptionalLong changedNanos = copy.lastChangeNanosIn(cut);
+            ageNanos = Math.min(ageNanos, nowNanos - changedNanos.orElse(nowNanos));
+        }
+        long changedMillis = shared.order().clock().nowMillis() - TimeUnit.NANOSECONDS.toMillis(ageNanos);
+        return new Turn(Math.min(window.byMillis(), changedMillis), cut);
+    }
+
+    private boolean haveOwnTablesReached(TableCut cut, long knownNanos) {
+        boolean have = true;
+        for (TableCopy<?, ?> copy : own) {
+            have &= copy.covers(cut, knownNanos);
+        }
+        return have;
+    }
+}
