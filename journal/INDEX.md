@@ -35,6 +35,7 @@
 - [Why an event costs three times as much at a steady rate](decisions/cost-at-a-steady-rate.md)
 - [Commit interval, journal size and the JVM's collector](decisions/cost-of-a-commit.md)
 - [What an event costs](decisions/cost-of-an-event.md)
+- [A broadcast lookup sees a recorded cut, and waits for its turn](decisions/cuts-and-turns-for-lookups.md)
 - [Telling a dead machine from a paused process](decisions/dead-machines.md)
 - [A deposed leader that still answers](decisions/deposed-leaders.md)
 - [The disk as a cache](decisions/disk-as-a-cache.md)

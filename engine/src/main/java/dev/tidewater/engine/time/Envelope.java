@@ -1,12 +1,11 @@
 package dev.tidewater.engine.time;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.ByteBuffer;
@@ -14,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values in an internal topic. The first byte says which kind, and so is also their version.

@@ -11,6 +11,7 @@ import dev.tidewater.api.Service;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import java.util.ArrayList;
 import java.util.List;
@@ -123,7 +124,79 @@ class BroadcastBacklogTest extends StagedPrices {
 
     @ParameterizedTest
     @CsvSource({"PAUSE, STAMPS, 1", "FAILOVER, ARRIVAL, 2", "RESTORE, ARRIVAL, 2"})
-    void itAsksAboutAnEventInABacklogThatIsStampedBeforeItCanHaveBeenSent(Outage outage, JoinOrder answer, long row) {
+    void atLevelTwoItAsksAboutAnEventInABacklogThatIsStampedBeforeItCanHaveBeenSent(
+            Outage outage, JoinOrder answer, long row) {
+        BroadcastBacklogTest job = startAtLevelTwo(new BroadcastBacklogTest());
+        job.useWithAStampFromBefore(outage);
+        job.answerAsAdvised(answer);
+
+        job.assertHealthyWith(row);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "FAILOVER", "RESTORE", "GAP"})
+    void suchAnEventSeesTheChangeBeforeItAndNobodyIsAsked(Outage outage) {
+        useWithAStampFromBefore(outage);
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void anAnswerKeepsItsMeaningUntilItIsWithdrawn() {
+        order(new Remedy.OrderJoin(INPUT, JoinOrder.STAMPS));
+        useWithAStampFromBefore(Outage.PAUSE);
+        order(new Remedy.OrderJoin(INPUT, JoinOrder.ARRIVAL));
+        during(Outage.PAUSE, () -> {
+            use("key");
+            price("key", "3");
+        });
+        order(new Remedy.WithdrawJoinOrder(INPUT));
+        during(Outage.PAUSE, () -> {
+            price("key", "4");
+            write(INPUT, "key", "0", 3_000);
+            price("key", "5");
+        });
+
+        assertHealthyWith(1L, 3L, 4L);
+    }
+
+    @Test
+    void anAnswerCannotBeWithdrawnAtLevelTwo() {
+        RemedyAnswer answer = startAtLevelTwo(new BroadcastBacklogTest()).order(new Remedy.WithdrawJoinOrder(INPUT));
+
+        assertThat(answer.text()).contains("feature level 3");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aKeyThatHasSeenTheLatestTableInABackfillDoesNotGoBack(int level) {
+        BroadcastBacklogTest job = startAtLevelTwo(new BroadcastBacklogTest());
+        job.order(new Remedy.RaiseFeatureLevel(Optional.of(level)));
+        job.during(Outage.RESTART, () -> {
+            job.write(INPUT, "key", "0", DAY_MILLIS);
+            List.of("key", "sum").forEach(job::use);
+            job.price("key", "2");
+        });
+
+        job.assertHealthyWith(2L, 2L, 1L);
+    }
+
+    @Test
+    void aKeyKeepsWhatItHasSeenWhenTheLevelRisesInABacklog() {
+        BroadcastBacklogTest job = startAtLevelTwo(new BroadcastBacklogTest());
+        job.during(Outage.RESTART, () -> {
+            job.write(INPUT, "key", "0", DAY_MILLIS);
+            List.of("needed", "key", "sum").forEach(job::use);
+            job.price("key", "2");
+        });
+        job.order(new Remedy.RaiseFeatureLevel(Optional.of(3)));
+        job.price("needed", "9");
+        job.pass(40);
+
+        job.assertHealthyWith(2L, 9L, 2L, 1L);
+    }
+
+    private void useWithAStampFromBefore(Outage outage) {
         pass(600);
         price("other", "1");
         pass(10);
@@ -132,9 +205,6 @@ class BroadcastBacklogTest extends StagedPrices {
             price("key", "2");
             write(INPUT, "key", "0", world.timeline().wallMillis() - beforeMillis);
         });
-        answerAsAdvised(answer);
-
-        assertHealthyWith(row);
     }
 
     @ParameterizedTest
@@ -149,14 +219,27 @@ class BroadcastBacklogTest extends StagedPrices {
 
     @ParameterizedTest
     @CsvSource({"FAILOVER, -86400000", "PAUSE, -86400000", "PAUSE, 86400000", "FAILOVER, 86400000"})
-    void itAsksAboutAChangeWithAWrongStampThatCameInTheOutage(Outage outage, long ageMillis) {
+    void atLevelTwoItAsksAboutAChangeWithAWrongStampThatCameInTheOutage(Outage outage, long ageMillis) {
+        BroadcastBacklogTest job = startAtLevelTwo(new BroadcastBacklogTest());
+        job.changeWithAWrongStampAndUse(outage, ageMillis);
+        job.answerAsAdvised(JoinOrder.ARRIVAL);
+
+        job.assertHealthyWith(2L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FAILOVER, -86400000", "GAP, -86400000", "GAP, 86400000", "RESTART, 86400000"})
+    void suchAChangeCountsAndNobodyIsAsked(Outage outage, long ageMillis) {
+        changeWithAWrongStampAndUse(outage, ageMillis);
+
+        assertHealthyWith(2L);
+    }
+
+    private void changeWithAWrongStampAndUse(Outage outage, long ageMillis) {
         during(outage, () -> {
             write(ROWS, "key", "2", ageMillis);
             use("key");
         });
-        answerAsAdvised(JoinOrder.ARRIVAL);
-
-        assertHealthyWith(2L);
     }
 
     @Test
@@ -174,9 +257,9 @@ class BroadcastBacklogTest extends StagedPrices {
         pass(30);
         assertThat(laterResults()).isEmpty();
         assertThat(problems().toString())
-                .contains("Kafka has compacted it", new Remedy.OrderJoin(INPUT, JoinOrder.STAMPS).command());
+                .contains("Kafka has compacted it", new Remedy.WithdrawJoinOrder(INPUT).command());
         answerAsAdvised(JoinOrder.ARRIVAL);
-        order(new Remedy.OrderJoin(INPUT, JoinOrder.STAMPS));
+        order(new Remedy.WithdrawJoinOrder(INPUT));
         during(Outage.RESTART, () -> {
             use("key");
             price("key", "3");

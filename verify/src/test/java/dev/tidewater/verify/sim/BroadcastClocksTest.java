@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Some sender of events or of prices has a wrong clock. An event's result is the price of its key. */
 class BroadcastClocksTest extends StagedPrices {
@@ -39,7 +40,7 @@ class BroadcastClocksTest extends StagedPrices {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"PAUSE", "FAILOVER"})
+    @EnumSource(names = {"PAUSE", "FAILOVER", "GAP"})
     void anElectionInTheOutageDoesNotExcuseASlowSender(Outage outage) {
         pass(60);
         write(INPUT, "key", "0", 3_000);
@@ -67,10 +68,11 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(3L);
     }
 
-    @Test
-    void aSlowSenderThatBeginsInAShortPauseMissesNoChange() {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "GAP"})
+    void aSlowSenderThatBeginsInAShortPauseMissesNoChange(Outage outage) {
         pass(60);
-        Runnable wake = begin(Outage.PAUSE);
+        Runnable wake = begin(outage);
         pass(3);
         write(INPUT, "other", "0", 8_000);
         price("key", "2");
@@ -81,14 +83,15 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(0L, 2L);
     }
 
-    @Test
-    void aSlowSenderIsNoticedThoughItsRecordsAreNeverReadPromptly() {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "GAP"})
+    void aSlowSenderIsNoticedThoughItsRecordsAreNeverReadPromptly(Outage outage) {
         pass(60);
-        Runnable wake = begin(Outage.PAUSE);
+        Runnable wake = begin(outage);
         write(INPUT, "key", "0", 5_000);
         wake.run();
         pass(5);
-        during(Outage.PAUSE, () -> {
+        during(outage, () -> {
             price("key", "2");
             write(INPUT, "key", "0", 5_000);
             price("key", "3");
@@ -97,15 +100,16 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(1L, 2L);
     }
 
-    @Test
-    void clocksThatHaveLongBeenSoundAreBelievedAgain() {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "GAP"})
+    void clocksThatHaveLongBeenSoundAreBelievedAgain(Outage outage) {
         pass(10);
         write(ROWS, "other", "1", -3_000);
         write(INPUT, "key", "0", 3_000);
         pass(610);
         use("key");
         price("key", "2");
-        during(Outage.PAUSE, () -> {
+        during(outage, () -> {
             use("key");
             price("key", "3");
         });
@@ -123,7 +127,10 @@ class BroadcastClocksTest extends StagedPrices {
         "FAILOVER, 300, -300",
         "FAILOVER, 300, 300",
         "FAILOVER, -300, -300",
-        "FAILOVER, 0, 0"
+        "FAILOVER, 0, 0",
+        "GAP, 300, -300",
+        "GAP, 300, 300",
+        "GAP, 0, 0"
     })
     void aSmallErrorThatWasSteadyInCalmShiftsNoRow(Outage outage, long eventAgeMillis, long rowAgeMillis) {
         alternateInCalm(eventAgeMillis, rowAgeMillis);
@@ -133,23 +140,55 @@ class BroadcastClocksTest extends StagedPrices {
         assertThat(laterResults()).hasSize(CALM_EVENTS + 1).endsWith(2L);
     }
 
-    @Test
-    void oneSoundEventEndsTheAllowanceForASmallError() {
+    @ParameterizedTest
+    @EnumSource(names = {"FAILOVER", "RESTART"})
+    void oneSoundEventEndsTheAllowanceForASmallError(Outage outage) {
         alternateInCalm(300, 0);
         use("key");
-        during(Outage.FAILOVER, () -> useBetweenTwoChanges(0, 0));
+        during(outage, () -> useBetweenTwoChanges(0, 0));
 
         assertThat(laterResults()).hasSize(CALM_EVENTS + 2).endsWith(2L);
     }
 
-    @Test
-    void aSenderWhoseClockFallsBehindInTheOutageMissesNoChange() {
-        during(Outage.PAUSE, () -> {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "FAILOVER"})
+    void aSenderWhoseClockFallsBehindInTheOutageMissesNoChange(Outage outage) {
+        during(outage, () -> {
             price("key", "2");
             write(INPUT, "key", "0", 3_000);
+            price("key", "3");
         });
 
-        KnownBug.expectFailure("BV6a", "[1L]", () -> assertHealthyWith(2L));
+        assertHealthyWith(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, -3_000})
+    void aTablesClockThatGoesWrongInTheOutageShiftsNoRow(long ageMillis) {
+        during(Outage.FAILOVER, () -> {
+            write(ROWS, "key", "2", ageMillis);
+            use("key");
+            write(ROWS, "key", "3", ageMillis);
+        });
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void aShortGapInTheTicksBoundsWhatAWrongClockCanMiss() {
+        during(Outage.PAUSE, () -> {
+            pass(10);
+            price("key", "2");
+            List<Runnable> wakes = cluster.controllers().stream()
+                    .map(each -> each.loop().pause())
+                    .toList();
+            write(INPUT, "key", "0", 8_000);
+            wakes.forEach(Runnable::run);
+            pass(5);
+            price("key", "3");
+        });
+
+        assertHealthyWith(2L);
     }
 
     @Test
@@ -182,7 +221,7 @@ class BroadcastClocksTest extends StagedPrices {
     void aSoundSendersKeyGetsNoAllowanceForAnotherSendersClock() {
         useInABacklogAfterASlowEventOfAnotherKey(0);
 
-        KnownBug.expectFailure("KN4a", "[0L, 1L, 3L]", () -> assertHealthyWith(0L, 1L, 2L));
+        assertHealthyWith(0L, 1L, 2L);
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -28,7 +27,7 @@ class BroadcastNewSourcesTest extends StagedPrices {
                 .mapToObj(step -> new BroadcastNewSourcesTest().useAndChangeInAGrowthAt(125 * step))
                 .toList();
 
-        KnownBug.expectFailure("JX5", "2L", () -> assertThat(rows).containsOnly(1L));
+        assertThat(rows).containsOnly(1L);
     }
 
     @Test

@@ -98,7 +98,10 @@ class BroadcastStagesTest {
         assertThat(results)
                 .isSorted()
                 .zipSatisfy(calm, (row, inCalm) -> assertThat(row).isGreaterThanOrEqualTo(inCalm));
-        KnownBug.expectFailure("KN4b", "60L", () -> assertThat(results).isEqualTo(calm));
+        if (shape == Shape.KEY_BY_AND_WINDOW) {
+            KnownBug.expectFailure("KN4b", "60L", () -> assertThat(results).isEqualTo(calm));
+        }
+        assertThat(results).isEqualTo(calm);
     }
 
     private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage) {
@@ -130,6 +133,16 @@ class BroadcastStagesTest {
         assertThat(job.counts()).hasSize(4).isSorted().startsWith(1L).endsWith(2L, 2L);
         KnownBug.expectFailure(
                 "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L));
+    }
+
+    @Test
+    void atLevelTwoAKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked() {
+        Staged job = new Staged(Shape.KEY_BY);
+        job.cluster.pinFeatureLevel(2);
+        sendThroughTwoPartitions(onTwoPartitions(job), 20, "ann", "ann");
+
+        assertThat(job.problems()).isEmpty();
+        assertThat(job.counts()).containsExactly(1L, 2L, 2L, 2L);
     }
 
     @ParameterizedTest
@@ -261,7 +274,10 @@ class BroadcastStagesTest {
     }
 
     private static Staged onTwoPartitions(Shape shape) {
-        Staged job = new Staged(shape);
+        return onTwoPartitions(new Staged(shape));
+    }
+
+    private static Staged onTwoPartitions(Staged job) {
         job.cluster.kafka().grow(StagedCounts.INPUT, 2);
         job.startOneWorker();
         return job;

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 abstract class StagedJoin extends StagedCounts {
     static final String ROWS = "rows";
 
-    private static final Pattern ADVICE = Pattern.compile("tidewater order-join --stage (\\S+) --by (\\w+)");
+    private static final Pattern ADVICE = Pattern.compile("tidewater order-join --stage (\\S+) --by (stamps|arrival)");
 
     StagedJoin(Job job) {
         super(job);

@@ -9,6 +9,7 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 
 /** A job looks prices up in a broadcast table. The price of "key" is 1 at first. */
@@ -20,12 +21,22 @@ abstract class StagedPrices extends StagedJoin {
         PAUSE,
         FAILOVER,
         RESTART,
-        RESTORE
+        RESTORE,
+
+        /** A pause of the controllers too, so that nobody sees records arrive. */
+        GAP
     }
 
     StagedPrices(Job job) {
         super(job);
         price("key", "1");
+    }
+
+    /** Starts a job at the last feature level that has no cuts, so that every backlog goes by timestamps. */
+    static <T extends StagedPrices> T startAtLevelTwo(T job) {
+        job.cluster.pinFeatureLevel(2);
+        job.start();
+        return job;
     }
 
     /** The job is down for over a minute, and has caught up afterwards. */
@@ -43,6 +54,12 @@ abstract class StagedPrices extends StagedJoin {
         return switch (outage) {
             case NONE -> () -> {};
             case PAUSE -> worker.loop().pause();
+            case GAP -> {
+                List<Runnable> wakes = Stream.concat(cluster.controllers().stream(), Stream.of(worker))
+                        .map(each -> each.loop().pause())
+                        .toList();
+                yield () -> wakes.forEach(Runnable::run);
+            }
             case FAILOVER -> {
                 worker.losePower();
                 yield () -> cluster.boot(cluster.addWorker("heir"));

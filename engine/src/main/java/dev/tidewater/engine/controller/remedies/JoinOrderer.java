@@ -28,8 +28,9 @@ final class JoinOrderer {
     }
 
     Assessment assess(Remedy.WithdrawJoinOrder remedy) {
-        String consequence = "From now on, stage " + remedy.stage() + " goes by the order in which the job saw its inputs arrive,"
-                + " as if it had never been given an answer. It stops and asks again where an event's row is in doubt or gone.";
+        String consequence =
+                "From now on, stage " + remedy.stage() + " goes by the order in which the job saw its inputs arrive,"
+                        + " as if it had never been given an answer. It stops and asks again where an event's row is in doubt or gone.";
         return refusalOf(remedy.stage(), Feature.WITHDRAWN_JOIN_ORDERS)
                 .orElseGet(() -> new Assessment.Possible(consequence, () -> record(remedy.stage(), Optional.empty())));
     }

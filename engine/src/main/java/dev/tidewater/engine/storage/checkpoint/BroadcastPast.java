@@ -1,6 +1,5 @@
 package dev.tidewater.engine.storage.checkpoint;
 
-import java.util.function.Function;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.wire.Field;
@@ -8,6 +7,7 @@ import dev.tidewater.engine.wire.WireFormat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -205,7 +205,8 @@ public record BroadcastPast(
     private static List<TurnFloors.Part> floorsOf(
             List<Checkpoint> predecessors, Function<BroadcastPast, Optional<TurnFloors>> which) {
         return predecessors.stream()
-                .flatMap(part -> part.broadcastPast()
+                .flatMap(part -> part
+                        .broadcastPast()
                         .flatMap(which)
                         .map(floors -> new TurnFloors.Part(part.range().slice(), floors))
                         .stream())

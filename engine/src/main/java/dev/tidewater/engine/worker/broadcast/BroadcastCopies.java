@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import java.util.stream.Stream;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One term's copies of all the job's broadcast tables. A spare keeps them too, so that a move does not wait for a load. */

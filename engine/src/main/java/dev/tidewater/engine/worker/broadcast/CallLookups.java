@@ -1,13 +1,13 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import java.util.Optional;
-import dev.tidewater.engine.time.Envelope;
-import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -154,8 +153,7 @@ final class PartitionChanges<K, V> {
             row.onFollowing(replaced);
         }
         lastTime = lastTime.next(row.timestampMillis, confirmedMillis, readMillis);
-        Change<K, V> change =
-                new Change<>(row, replaced, lastTime, sureUntil(isUnsure), rows, passedGapEnd);
+        Change<K, V> change = new Change<>(row, replaced, lastTime, sureUntil(isUnsure), rows, passedGapEnd);
         inOrder.add(change);
         byKey.put(change.place(), change);
         byTime.forEach((reading, steps) -> {
@@ -220,13 +218,7 @@ final class PartitionChanges<K, V> {
         for (Change<K, V> change : List.copyOf(inOrder).reversed()) {
             boolean isUnsure = isUnsureOf(change.replaced, change.row);
             rowsBefore = rowsBefore.minus(change.row).plus(change.replaced);
-            amend(new Change<>(
-                    change.row,
-                    change.replaced,
-                    change.time,
-                    sureUntil(isUnsure),
-                    rowsBefore,
-                    gapEnd));
+            amend(new Change<>(change.row, change.replaced, change.time, sureUntil(isUnsure), rowsBefore, gapEnd));
             unsureEnd = Math.max(unsureEnd, isUnsure ? change.row.offset + 1 : 0);
         }
     }
@@ -302,7 +294,8 @@ final class PartitionChanges<K, V> {
         Optional<Row<K, V>> row = next.isPresent() ? Optional.ofNullable(next.get().replaced) : present;
         boolean mayBeDropped = cut.offset < start
                 && row.map(Point::sameSince).orElse(droppedTombstone).isLeftOutOf(cut, millis);
-        if (mayBeDropped || (!cut.isWhole && next.isPresent() && next.get().sureUntil.isPassedBy(cut, millis))) {
+        if (mayBeDropped
+                || (!cut.isWhole && next.isPresent() && next.get().sureUntil.isPassedBy(cut, millis))) {
             onLost.run();
         }
         return row;

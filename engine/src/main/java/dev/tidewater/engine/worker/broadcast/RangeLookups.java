@@ -62,7 +62,10 @@ public final class RangeLookups {
         this.joins = shared.joins;
         this.lastPast = start.broadcastPast().orElse(BroadcastPast.NONE);
         this.tables = new RecordedTables(
-                copies.readBy(stage), shared.clock, start.broadcastPast().filter(BroadcastPast::hasBegun), createdMillis);
+                copies.readBy(stage),
+                shared.clock,
+                start.broadcastPast().filter(BroadcastPast::hasBegun),
+                createdMillis);
         this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
         this.seen = new SeenCuts(tables, stamps, lastPast);
         this.turns = new RangeTurns(
@@ -70,7 +73,12 @@ public final class RangeLookups {
                 start,
                 (steps, reached) -> progress instanceof ConfirmedEnds ends
                         ? new InputTurns(
-                                sources, ends, new WindowCuts(shared, stage, stamps, lastPast), steps, reached.dueMillis(), () -> joins.has(Feature.LOOKUP_CUTS))
+                                sources,
+                                ends,
+                                new WindowCuts(shared, stage, stamps, lastPast),
+                                steps,
+                                reached.dueMillis(),
+                                () -> joins.has(Feature.LOOKUP_CUTS))
                         : new SentTurns());
     }
 
@@ -139,9 +147,7 @@ public final class RangeLookups {
 
     /** What a call sees that is to have the latest tables, whatever its turn. */
     TableView latest() {
-        return goesByCuts()
-                ? TableView.ByCut.latest(LookupTime.TIMELESS)
-                : new TableView.ByStamps(LookupTime.TIMELESS);
+        return goesByCuts() ? TableView.ByCut.latest(LookupTime.TIMELESS) : new TableView.ByStamps(LookupTime.TIMELESS);
     }
 
     boolean mayLackChanges(TableView view) {

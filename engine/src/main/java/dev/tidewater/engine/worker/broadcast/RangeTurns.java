@@ -1,8 +1,7 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.api.spi.SkippedTimer;
-import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -11,6 +10,7 @@ import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
@@ -44,7 +44,8 @@ public final class RangeTurns {
     RangeTurns(Joins joins, Checkpoint start, Maker maker) {
         Optional<BroadcastPast.Turns> stored = start.broadcastPast().flatMap(BroadcastPast::turns);
         this.joins = joins;
-        this.reached = KeyFloors.of(stored.map(BroadcastPast.Turns::reached).orElse(new TurnFloors(Turn.NONE, List.of())));
+        this.reached =
+                KeyFloors.of(stored.map(BroadcastPast.Turns::reached).orElse(new TurnFloors(Turn.NONE, List.of())));
         this.shownWatermark = start.watermark();
         stored.ifPresent(turns -> turns.steps().forEach(steps::add));
         joins.clock().observeStored(reached.highest().raisedTo(steps.last()).dueMillis());

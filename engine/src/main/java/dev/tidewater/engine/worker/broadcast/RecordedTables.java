@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Table;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.TimeOfDay;
 import java.time.Duration;
 import java.util.List;

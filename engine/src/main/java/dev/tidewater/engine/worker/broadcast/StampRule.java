@@ -1,25 +1,22 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.time.RecordWindow;
-import dev.tidewater.engine.time.ProgressClock;
-import dev.tidewater.engine.storage.checkpoint.Turn;
-import java.util.function.Function;
-import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
-import dev.tidewater.engine.time.BroadcastRows;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.JobClock;
+import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.Backoff;
@@ -11,6 +10,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.JobClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -139,7 +139,8 @@ final class TableCopy<K, V> {
     }
 
     private TableCut cutOf(List<Long> ends) {
-        return new TableCut(List.of(new TableCut.Table(table.topic(), shown().topic.id(), ends)));
+        return new TableCut(
+                List.of(new TableCut.Table(table.topic(), shown().topic.id(), ends)));
     }
 
     private boolean hasReached(TableCut cut) {

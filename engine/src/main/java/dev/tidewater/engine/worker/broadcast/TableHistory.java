@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.End;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast.Prefix;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.worker.broadcast.ChangeTime.Reading;
 import dev.tidewater.engine.worker.broadcast.PartitionChanges.Cut;
 import dev.tidewater.engine.worker.broadcast.Row.Identity;

@@ -57,7 +57,9 @@ public final class TurnSteps {
     /** The last time at which a turn may be due that the same watermark comes before. */
     long lastDueLike(long dueMillis) {
         int earlier = countDueBefore(dueMillis);
-        return earlier == steps.size() ? Long.MAX_VALUE : steps.get(earlier).turn().dueMillis();
+        return earlier == steps.size()
+                ? Long.MAX_VALUE
+                : steps.get(earlier).turn().dueMillis();
     }
 
     Turn last() {

@@ -35,14 +35,16 @@ final class WindowCuts {
         this.stamps = stamps;
         this.own = shared.copies().readBy(stage);
         this.all = shared.copies().onTheWayOf(stage);
-        past.turns().ifPresent(turns -> all.stream()
-                .filter(copy -> !own.contains(copy))
-                .forEach(copy -> copy.recallAhead(turns.aheadMillis())));
+        past.turns()
+                .ifPresent(turns -> all.stream()
+                        .filter(copy -> !own.contains(copy))
+                        .forEach(copy -> copy.recallAhead(turns.aheadMillis())));
     }
 
     /** Whether all the records of a window have one turn. */
     static boolean isExact(RecordWindow window) {
-        return !window.isGap() || (!window.cut().tables().isEmpty() && window.cut().equals(window.cutBefore()));
+        return !window.isGap()
+                || (!window.cut().tables().isEmpty() && window.cut().equals(window.cutBefore()));
     }
 
     long nanos() {

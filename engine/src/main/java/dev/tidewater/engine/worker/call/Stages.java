@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -28,6 +27,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.cache.StateAccess;
+import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.worker.ticks.InputOrder;
@@ -154,7 +154,8 @@ public final class Stages {
     }
 
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
-    public @Nullable RangeLookups newLookups(Checkpoint start, List<InputQueue> sources, @Nullable InputProgress progress) {
+    public @Nullable RangeLookups newLookups(
+            Checkpoint start, List<InputQueue> sources, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
         boolean isNew = !layout.hasChangedGraph() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -8,6 +7,7 @@ import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
@@ -49,7 +49,8 @@ public final class AlignedJoin<K, V> {
      * @param value the record's, decoded
      * @param turn for the lookups in broadcast tables that follow
      */
-    public void onRecord(JoinInput input, K key, int hash, V value, Optional<Turn> turn, Records records, int index) throws Exception {
+    public void onRecord(JoinInput input, K key, int hash, V value, Optional<Turn> turn, Records records, int index)
+            throws Exception {
         TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
@@ -124,7 +125,8 @@ public final class AlignedJoin<K, V> {
         return unseen.map(change -> change.getValue().value());
     }
 
-    private void hold(JoinInput input, SourceTime source, Optional<Turn> turn, long offset, byte[] value, Summary summary) {
+    private void hold(
+            JoinInput input, SourceTime source, Optional<Turn> turn, long offset, byte[] value, Summary summary) {
         long number = summary.nextEvent();
         long dueMillis = Math.max(source.readMillis(), summary.lastDueMillis());
         long holdMillis = Math.max(context.timestampMillis(), context.timers().watermarkMillis() + 1);

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.worker.join;
 
-import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -163,8 +163,8 @@ public final class JoinState {
             Optional<byte[]> encoded = turn.map(Turn.FORMAT::encode);
             int turnBytes = encoded.map(bytes -> Integer.BYTES + bytes.length).orElse(0);
             long flagged = turn.isPresent() ? offset | HAS_TURN : offset;
-            ByteBuffer out = source.writeTo(
-                            ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + markBytes + turnBytes + value.length))
+            ByteBuffer out = source.writeTo(ByteBuffer.allocate(
+                            SourceTime.BYTES + 4 * Long.BYTES + markBytes + turnBytes + value.length))
                     .putLong(mark.isPresent() ? ~flagged : flagged)
                     .putLong(timestampMillis)
                     .putLong(holdMillis)

@@ -1,9 +1,5 @@
 package dev.tidewater.engine.worker.order;
 
-import java.util.function.LongSupplier;
-import dev.tidewater.engine.worker.broadcast.RangeTurns;
-import dev.tidewater.engine.worker.join.ConfirmedEnds;
-import dev.tidewater.engine.worker.ticks.RecordWindows;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -12,13 +8,17 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
+import dev.tidewater.engine.worker.broadcast.RangeTurns;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.input.RangeInput;
+import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one range knows of its join's table and of its broadcast tables, and what its commits record of that. */
@@ -81,9 +81,12 @@ public final class TableGate implements Gate {
     public boolean admitsEvent() {
         // The window is asked for first, so that its question to Kafka goes out with that of the tables.
         boolean hasWindow = windows == null || windows.admits(input.headBatch(), input.headIndex());
-        boolean hasTurn =
-                turns == null || (turns.admits(input.headBatch(), input.headIndex()) && turns.admits(input.lazyWatermark()));
-        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs)) && areTablesReadFor(input.headBatch()) && hasWindow && hasTurn;
+        boolean hasTurn = turns == null
+                || (turns.admits(input.headBatch(), input.headIndex()) && turns.admits(input.lazyWatermark()));
+        return (join == null || !join.keepsHeadWaiting(loop.nanos(), inputs))
+                && areTablesReadFor(input.headBatch())
+                && hasWindow
+                && hasTurn;
     }
 
     /** Whether the events of a batch may be started ahead of their turns. */

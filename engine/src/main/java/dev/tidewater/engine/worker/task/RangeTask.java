@@ -414,14 +414,12 @@ public final class RangeTask implements Participant {
                             start,
                             taskContext.stages().of(range().partition()).stage().partitioner());
         }
-        List<InputQueue> queues = merged == null ? List.of(input) : merged.queues().toList();
+        List<InputQueue> queues =
+                merged == null ? List.of(input) : merged.queues().toList();
         InputProgress progress = taskContext
                 .stages()
                 .joins()
-                .newProgress(
-                        queues,
-                        start,
-                        taskContext.stages().order());
+                .newProgress(queues, start, taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
         RangeLookups lookups = taskContext.stages().newLookups(start, queues, progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);

@@ -81,7 +81,10 @@ class TableHistoryTest {
     }
 
     private BroadcastTable.Rows<String, String> asOf(long millis) {
-        return decoded.asOf(new LookupTime(LookupTime.Kind.BEHIND, millis, millis), recorded, new VersionChoice.Asker("table", "stage", false, _ -> {}));
+        return decoded.asOf(
+                new LookupTime(LookupTime.Kind.BEHIND, millis, millis),
+                recorded,
+                new VersionChoice.Asker("table", "stage", false, _ -> {}));
     }
 
     private void write(int partition, String key, String value) {
