@@ -26,10 +26,11 @@ import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
-import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.state.CallState;
+import dev.tidewater.engine.worker.state.StateMemory;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ public final class Stages {
             Trust trust,
             JobTopology layout,
             Loop loop,
+            StateMemory memory,
             JobClock clock,
             BroadcastCopies broadcasts,
             InputOrder order,
@@ -93,11 +95,11 @@ public final class Stages {
         this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, loop::nanos);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
-            StateAccess.Shared shared = new StateAccess.Shared();
-            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, Coroutine::plain));
+            CallState.Factory states = memory.newCalls();
+            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, Coroutine::plain));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, shared, loop::coroutine)));
+                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, loop::coroutine)));
         }
     }
 
