@@ -55,7 +55,7 @@ final class PartitionChanges<K, V> {
 
         /** Whether a version may have changes beyond an end that was confirmed here. */
         boolean isPassedBy(Cut cut, long cutMillis) {
-            return cut.isRecorded && cut.offset != offset ? cut.offset > offset : millis < cutMillis;
+            return (cut.isRecorded && cut.offset != offset) ? cut.offset > offset : millis < cutMillis;
         }
     }
 
