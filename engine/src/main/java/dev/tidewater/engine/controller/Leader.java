@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller;
 
+import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.graph.GraphDrainer;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -184,6 +185,7 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
+        parts.onTick(new TurnStages(context)::tick);
         parts.onTick(() -> context.ticker().follow(state.layout())).reporting(context.ticker()::problems);
         parts.onStart(levels::start).onTick(levels::tick);
     }

@@ -28,6 +28,7 @@ import java.util.function.Consumer;
  * @param growths the steps in which the topic has gained partitions since the job began, oldest first
  * @param countsKnownUpTo an operator has said that the job has missed no number of partitions below this one
  * @param countUsedByAll an operator has said that no producer goes by fewer partitions than this any more
+ * @param takesTurns whether its stage may hold records until their turns before a broadcast lookup. It stays so if an upgrade removes the table
  * @param recordedPast see {@link #past}
  */
 public record InputState(
@@ -44,6 +45,7 @@ public record InputState(
         @Field(380) List<Growth> growths,
         @Field(value = 700, optional = true) int countsKnownUpTo,
         @Field(value = 820, optional = true) int countUsedByAll,
+        @Field(value = 920, optional = true) boolean takesTurns,
         @Field(110) Optional<InputPast> recordedPast) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
         this(
@@ -60,6 +62,7 @@ public record InputState(
                 List.of(),
                 0,
                 0,
+                false,
                 Optional.empty());
     }
 
@@ -152,6 +155,10 @@ public record InputState(
         return recordedPast.orElse(InputPast.UNKNOWN);
     }
 
+    public InputState takingTurns() {
+        return edited(copy -> copy.takesTurns = true);
+    }
+
     public InputState withPast(InputPast past) {
         return edited(copy -> copy.recordedPast = past.ifAny());
     }
@@ -227,6 +234,7 @@ public record InputState(
         List<Growth> growths = growths();
         int countsKnownUpTo = countsKnownUpTo();
         int countUsedByAll = countUsedByAll();
+        boolean takesTurns = takesTurns();
         Optional<InputPast> recordedPast = recordedPast();
 
         InputState toState() {
@@ -244,6 +252,7 @@ public record InputState(
                     growths,
                     countsKnownUpTo,
                     countUsedByAll,
+                    takesTurns,
                     recordedPast);
         }
     }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * 7, as 3, with the same
  * 8, as 3, with the length and the bytes of a {@link Turn} after the source time
  * 9, as 7, with the same
+ * 10, {@link TurnMarks}: the length and the bytes of the steps, the same of the watermarks, and the progress; both as in 4
  * </pre>
  *
  * <p>Kind 4 is only in topics on the way to a join, and kind 3 also on the way to a broadcast lookup. Marks of progress are frequent, so they are varints, and each time is
@@ -46,6 +47,7 @@ public final class Envelope {
     private static final byte MARKED_SOURCED_EVENT = 7;
     private static final byte EVENT_IN_TURN = 8;
     private static final byte MARKED_EVENT_IN_TURN = 9;
+    private static final byte TURN_MARKS = 10;
     private static final int TURN_AT = HEADER_BYTES + SourceTime.BYTES + Integer.BYTES;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
@@ -110,7 +112,20 @@ public final class Envelope {
     }
 
     public static byte[] ofProgress(List<RangeWatermark> marks) {
-        ByteWriter out = new ByteWriter(16 + 6 * marks.size()).writeByte(PROGRESS);
+        return writeDensely(marks, new ByteWriter(16 + 6 * marks.size()).writeByte(PROGRESS));
+    }
+
+    public static byte[] of(TurnMarks marks) {
+        byte[] steps = marks.steps().isEmpty()
+                ? new byte[0]
+                : TurnMarks.Steps.FORMAT.encode(new TurnMarks.Steps(marks.steps()));
+        byte[] watermarks = writeDensely(
+                marks.watermarks(), new ByteWriter(16 + 6 * marks.watermarks().size()));
+        ByteWriter out = new ByteWriter(32 + steps.length + 2 * watermarks.length).writeByte(TURN_MARKS);
+        return writeDensely(marks.progress(), out.writeSized(steps).writeSized(watermarks));
+    }
+
+    private static byte[] writeDensely(List<RangeWatermark> marks, ByteWriter out) {
         long previous = 0;
         for (RangeWatermark mark : marks) {
             Range range = mark.range();
@@ -212,9 +227,15 @@ public final class Envelope {
     }
 
     public static boolean holdsProgress(Records records, int index) {
-        return records.keyLengths()[index] < 0
-                && records.valueLengths()[index] > 0
-                && kindOf(records, index) == PROGRESS;
+        return hasNoKeyAndIs(PROGRESS, records, index);
+    }
+
+    public static boolean holdsTurnMarks(Records records, int index) {
+        return hasNoKeyAndIs(TURN_MARKS, records, index);
+    }
+
+    private static boolean hasNoKeyAndIs(byte kind, Records records, int index) {
+        return records.keyLengths()[index] < 0 && records.valueLengths()[index] > 0 && kindOf(records, index) == kind;
     }
 
     public static boolean holdsMarks(Records records, int index) {
@@ -240,8 +261,26 @@ public final class Envelope {
     }
 
     static List<RangeWatermark> progressOf(Records records, int index) {
-        ByteReader in =
-                new ByteReader(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
+        return readDensely(afterKind(records, index));
+    }
+
+    static TurnMarks turnMarksOf(Records records, int index) {
+        ByteReader in = afterKind(records, index);
+        byte[] steps = in.readSized();
+        byte[] watermarks = in.readSized();
+        return new TurnMarks(
+                steps.length == 0
+                        ? List.of()
+                        : TurnMarks.Steps.FORMAT.decode(steps).steps(),
+                readDensely(new ByteReader(watermarks, 0, watermarks.length)),
+                readDensely(in));
+    }
+
+    private static ByteReader afterKind(Records records, int index) {
+        return new ByteReader(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
+    }
+
+    private static List<RangeWatermark> readDensely(ByteReader in) {
         List<RangeWatermark> marks = new ArrayList<>();
         long millis = 0;
         while (in.remaining() > 0) {

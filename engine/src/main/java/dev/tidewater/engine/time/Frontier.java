@@ -17,11 +17,25 @@ public final class Frontier implements WatermarkRule {
         default void onRecord(Records records, int index) {}
     }
 
+    /** Keeps the watermark from passing a step of the broadcast tables before that has had its turn. */
+    public interface Turns {
+        Turns NONE = new Turns() {};
+
+        default void onMarks(long offset, TurnMarks marks) {}
+
+        /** As of the last marks that were read. */
+        default long highestWatermark() {
+            return Long.MAX_VALUE;
+        }
+    }
+
     private final LowestMark marks;
     private final Reader reader;
+    private final Turns turns;
 
     /** @param partitions those of all the stages that send to the topic, as the job numbers them */
-    public Frontier(List<Integer> partitions, Reader reader) {
+    public Frontier(List<Integer> partitions, Reader reader, Turns turns) {
+        this.turns = turns;
         this.marks = new LowestMark(partitions);
         this.reader = reader;
     }
@@ -30,7 +44,13 @@ public final class Frontier implements WatermarkRule {
     public long after(Records records, int index) {
         if (Envelope.holdsMarks(records, index)) {
             Envelope.marksOf(records, index).forEach(marks::raise);
-            return Math.min(marks.lowest(), HOLD - 1);
+            return watermark();
+        }
+        if (Envelope.holdsTurnMarks(records, index)) {
+            TurnMarks sent = Envelope.turnMarksOf(records, index);
+            sent.watermarks().forEach(marks::raise);
+            turns.onMarks(records.offsets()[index], sent);
+            return watermark();
         }
         if (Envelope.holdsProgress(records, index)) {
             reader.onProgress(records.offsets()[index], Envelope.progressOf(records, index));
@@ -42,6 +62,10 @@ public final class Frontier implements WatermarkRule {
 
     @Override
     public boolean isEvent(Records records, int index) {
-        return !Envelope.holdsMarks(records, index) && !Envelope.holdsProgress(records, index);
+        return !Envelope.holdsMarks(records, index) && !Envelope.holdsProgress(records, index) && !Envelope.holdsTurnMarks(records, index);
+    }
+
+    private long watermark() {
+        return Math.min(Math.min(marks.lowest(), turns.highestWatermark()), HOLD - 1);
     }
 }

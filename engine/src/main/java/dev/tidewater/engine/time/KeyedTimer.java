@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import java.util.regex.Pattern;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -14,8 +15,39 @@ import org.jspecify.annotations.Nullable;
  * The cell's value is empty, or a {@link TimerHold}.
  */
 public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
-    private static final byte[] EVENT_TIME = CellNames.startOf("\u0001e");
-    private static final byte[] PROCESSING_TIME = CellNames.startOf("\u0001p");
+    /** Timers whose cells lie together, and which fire in the order of their times. */
+    public enum Line {
+        EVENT_TIME("\u0001e", Timer.Domain.EVENT_TIME),
+        PROCESSING_TIME("\u0001p", Timer.Domain.PROCESSING_TIME),
+
+        /** Those of the records that wait for their turns. They go by the senders' progress, and are known by their tags. */
+        TURNS("\u0001t", Timer.Domain.PROCESSING_TIME);
+
+        private static final Pattern TURN_TAG = Pattern.compile("\u0002[pqt][0-9a-f]{16}");
+
+        private final String state;
+        private final Timer.Domain domain;
+
+        Line(String state, Timer.Domain domain) {
+            this.state = state;
+            this.domain = domain;
+        }
+
+        public static Line of(Timer.Domain domain) {
+            return domain == Timer.Domain.EVENT_TIME ? EVENT_TIME : PROCESSING_TIME;
+        }
+
+        public static Line of(Timer timer) {
+            boolean isTurn = timer.domain() == TURNS.domain
+                    && timer.tag().startsWith("\u0002")
+                    && TURN_TAG.matcher(timer.tag()).matches();
+            return isTurn ? TURNS : of(timer.domain());
+        }
+    }
+
+    private static final byte[] EVENT_TIME = CellNames.startOf(Line.EVENT_TIME.state);
+    private static final byte[] PROCESSING_TIME = CellNames.startOf(Line.PROCESSING_TIME.state);
+    private static final byte[] TURNS = CellNames.startOf(Line.TURNS.state);
     private static final int TIME_AT = EVENT_TIME.length;
     private static final int KEY_AT = TIME_AT + Long.BYTES;
 
@@ -25,7 +57,7 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
 
     /** Whether a cell is a timer, and not part of its key's state. */
     public static boolean isTimer(byte[] name) {
-        return name.length > KEY_AT && (isIn(EVENT_TIME, name) || isIn(PROCESSING_TIME, name));
+        return name.length > KEY_AT && (isIn(EVENT_TIME, name) || isIn(PROCESSING_TIME, name) || isIn(TURNS, name));
     }
 
     public static KeyedTimer named(byte[] name) {
@@ -34,6 +66,10 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
         String tag = new String(name, in.position(), in.remaining(), StandardCharsets.UTF_8);
         Timer.Domain domain = isIn(EVENT_TIME, name) ? Timer.Domain.EVENT_TIME : Timer.Domain.PROCESSING_TIME;
         return new KeyedTimer(key, new Timer(domain, timeOf(name), tag), name);
+    }
+
+    public Line line() {
+        return isIn(TURNS, name) ? Line.TURNS : Line.of(timer.domain());
     }
 
     public static boolean isOfKey(byte[] name, byte[] key) {
@@ -55,7 +91,7 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
 
     private static byte[] nameOf(byte[] key, Timer timer) {
         return new ByteWriter(KEY_AT + key.length + 8)
-                .write(startOf(timer.domain()))
+                .write(startOf(Line.of(timer)))
                 .write(Codecs.LONG.encode(timer.atMillis()))
                 .writeSized(key)
                 .write(timer.tag().getBytes(StandardCharsets.UTF_8))
@@ -63,8 +99,8 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
     }
 
     /** A bound that comes before the names of all timers, and at which a range deletion may begin. */
-    public static byte[] boundBefore(Timer.Domain domain) {
-        return CellNames.after(startOf(domain));
+    public static byte[] boundBefore(Line line) {
+        return CellNames.after(startOf(line));
     }
 
     /** A bound that follows the names of all timers up to a time. */
@@ -78,9 +114,14 @@ public record KeyedTimer(byte[] key, Timer timer, byte[] name) {
     }
 
     public static byte[] startOf(Timer.Domain domain) {
-        return switch (domain) {
+        return startOf(Line.of(domain));
+    }
+
+    public static byte[] startOf(Line line) {
+        return switch (line) {
             case EVENT_TIME -> EVENT_TIME;
             case PROCESSING_TIME -> PROCESSING_TIME;
+            case TURNS -> TURNS;
         };
     }
 

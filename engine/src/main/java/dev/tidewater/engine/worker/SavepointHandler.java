@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker;
 
+import java.util.Objects;
+import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.broadcast.RangeTurns;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.port.Address;
@@ -111,6 +114,7 @@ final class SavepointHandler {
         for (Waiting cut : List.copyOf(waiting)) {
             if (cut.request().stop().map(this::isToldOf).orElse(true)
                     && cut.request().ranges().stream().allMatch(this::isReached)
+                    && haveFlushed(cut.request())
                     && isSettled(cut.request())) {
                 waiting.remove(cut);
                 take(cut.request(), cut.reply());
@@ -130,6 +134,25 @@ final class SavepointHandler {
         return checkpointOf(reach)
                 .filter(checkpoint -> checkpoint.offset() >= reach.offset())
                 .isPresent();
+    }
+
+    /** Records that wait for their turns would wait for ever behind a stopped stage, and the next graph may have no place for them. */
+    private boolean haveFlushed(Request.Cut request) {
+        boolean have = true;
+        for (Request.Reach reach : request.ranges()) {
+            RangeTask range = Objects.requireNonNull(ranges.get(reach.epoch()));
+            RangeTurns turns = range.whileOpen().map(open -> open.tables().turns()).orElse(null);
+            if (turns != null && turns.holdsRecords() && !isPaused(range) && hasStoppedSender(range)) {
+                turns.flush();
+                have = false;
+            }
+        }
+        return have;
+    }
+
+    private boolean hasStoppedSender(RangeTask range) {
+        Stages stages = taskContext.stages();
+        return stages.sendersTo(stages.of(range.range().partition()).stage()).anyMatch(isOfStoppedStage);
     }
 
     /** Whether the ranges have done, or found out, what the cut asks about their held records. */

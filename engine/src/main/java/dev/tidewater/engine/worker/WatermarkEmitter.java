@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker;
 
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -21,7 +23,7 @@ import java.util.stream.IntStream;
  * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
  * output like any other, so it is published exactly once, behind all that its range has emitted.
  *
- * <p>Topics on the way to a join get marks of progress in the same way.
+ * <p>Topics on the way to a join get marks of progress in the same way. On the way to a broadcast lookup, a {@link TurnFeed} adds to the watermarks.
  *
  * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
  * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
@@ -50,9 +52,16 @@ final class WatermarkEmitter {
     /** What a mark tells of its range. */
     private enum Kind {
         WATERMARK,
+
+        /** Stands in for the watermark where a stage has no event time, but takes turns. */
+        NO_TIME,
+
         PROGRESS;
 
         long of(RangeProcessor range) {
+            if (this == NO_TIME) {
+                return WatermarkRule.NONE;
+            }
             if (this == WATERMARK) {
                 return range.marks().isLoadingVersions()
                         ? WatermarkRule.NONE
@@ -76,6 +85,10 @@ final class WatermarkEmitter {
 
         /** Whether a join, or the timers of its stage or a later one, wait for the marks. */
         final boolean isAwaited;
+
+        /** Null unless it has watermarks for a stage that leads to a broadcast lookup. */
+        @Nullable
+        TurnFeed turns;
 
         List<RangeWatermark> sent = List.of();
         long sentNanos;
@@ -110,14 +123,17 @@ final class WatermarkEmitter {
         this.repeatNanos = taskContext.termContext().settings().failureTimeout().toNanos() / 2;
         for (int i = 0; i < job.stages().size(); i++) {
             Stage<?, ?> stage = job.stages().get(i);
-            if (stage.isInternal() && job.hasEventTime(stage)) {
+            boolean leadsToLookups = taskContext.stages().joins().leadsToLookups(i);
+            if (stage.isInternal() && (job.hasEventTime(stage) || leadsToLookups)) {
                 boolean isAwaited = layout.inputs().stream().skip(i).anyMatch(JobTopology.Input::timers);
-                feeds.add(new Feed(
-                        Kind.WATERMARK,
+                Feed feed = new Feed(
+                        job.hasEventTime(stage) ? Kind.WATERMARK : Kind.NO_TIME,
                         taskContext.stages().sendersTo(stage),
                         layout.inputs().get(i),
                         isAwaited,
-                        nanos()));
+                        nanos());
+                feed.turns = leadsToLookups ? new TurnFeed(i, () -> sendersOf(feed)) : null;
+                feeds.add(feed);
             }
             if (stage.isInternal() && taskContext.stages().joins().involves(i)) {
                 feeds.add(new Feed(
@@ -133,9 +149,9 @@ final class WatermarkEmitter {
     void sendIfDue() {
         for (Feed feed : feeds) {
             sendAfter(roundNanos(feed), feed, false);
-            if (feed.kind == Kind.PROGRESS
+            if ((feed.kind == Kind.PROGRESS || feed.turns != null)
                     && nanos() - feed.sentNanos >= sealingPauseNanos(feed)
-                    && isNews(feed, marksFor(feed))) {
+                    && (feed.kind == Kind.PROGRESS ? isNews(feed, marksFor(feed)) : hasNewTurns(feed))) {
                 taskContext.committer().commitSoon();
             }
         }
@@ -144,8 +160,9 @@ final class WatermarkEmitter {
     /** For a commit that is about to be sealed. A mark in a batch that is sent anyway costs the brokers next to nothing. */
     void addToCommit() {
         for (Feed feed : feeds) {
-            if (feed.isAwaited) {
-                sendAfter(sealingPauseNanos(feed), feed, feed.kind == Kind.PROGRESS);
+            boolean hasNewTurns = hasNewTurns(feed);
+            if (feed.isAwaited || hasNewTurns) {
+                sendAfter(sealingPauseNanos(feed), feed, feed.kind == Kind.PROGRESS || hasNewTurns);
             }
         }
     }
@@ -156,11 +173,23 @@ final class WatermarkEmitter {
 
     /** A reader that has just moved knows nothing, so even watermarks that have not changed are repeated. A join asks for what it lacks. */
     private boolean isNews(Feed feed, List<RangeWatermark> marks) {
+        if (hasNewTurns(feed)) {
+            return true;
+        }
         if (feed.kind == Kind.WATERMARK && feed.nextPartition == 0 && canWait(feed, marks)) {
             return false;
         }
         boolean isRepeatDue = feed.kind == Kind.WATERMARK && nanos() - feed.sentNanos >= repeatNanos;
         return !marks.isEmpty() && (feed.nextPartition > 0 || isRepeatDue || !marks.equals(feed.sent));
+    }
+
+    private boolean hasNewTurns(Feed feed) {
+        TurnFeed turns = turnsOf(feed);
+        return turns != null && (feed.nextPartition > 0 || turns.hasNews());
+    }
+
+    private @Nullable TurnFeed turnsOf(Feed feed) {
+        return taskContext.stages().joins().has(Feature.LOOKUP_CUTS) ? feed.turns : null;
     }
 
     /** A round that has moved a stage on by the whole interval is passed on at once, or each stage would fall behind by as much again. */
@@ -193,22 +222,31 @@ final class WatermarkEmitter {
     }
 
     private List<RangeWatermark> marksFor(Feed feed) {
-        // A savepoint must not find a later stage's time ahead of this one's cut.
         List<RangeWatermark> marks = new ArrayList<>();
-        // Asked at every step while nothing changes, so without a stream.
-        for (RangeTask range : ranges) {
-            if (feed.senders.get(range.range().partition()) && !cuts.isPaused(range)) {
-                long through = range.whileOpen().map(feed.kind::of).orElse(WatermarkRule.NONE);
-                if (through != WatermarkRule.NONE) {
-                    marks.add(new RangeWatermark(range.range(), through));
-                }
+        for (RangeProcessor range : sendersOf(feed)) {
+            long through = feed.kind.of(range);
+            if (through != WatermarkRule.NONE) {
+                marks.add(new RangeWatermark(range.range(), through));
             }
         }
         return marks;
     }
 
+    private List<RangeProcessor> sendersOf(Feed feed) {
+        // A savepoint must not find a later stage's time ahead of this one's cut.
+        List<RangeProcessor> senders = new ArrayList<>();
+        // Asked at every step while nothing changes, so without a stream.
+        for (RangeTask range : ranges) {
+            if (feed.senders.get(range.range().partition()) && !cuts.isPaused(range)) {
+                range.whileOpen().ifPresent(senders::add);
+            }
+        }
+        return senders;
+    }
+
     private void send(Feed feed, List<RangeWatermark> marks) {
-        byte[] record = feed.kind.encode(marks);
+        TurnFeed turns = turnsOf(feed);
+        byte[] record = turns == null ? feed.kind.encode(marks) : turns.encode(marks, feed.nextPartition == 0);
         int partitions = feed.input.partitions();
         int from = feed.nextPartition;
         int until = Math.min(partitions, from + Math.max(1, MAX_BYTES_AT_ONCE / record.length));
@@ -218,6 +256,9 @@ final class WatermarkEmitter {
         feed.nextPartition = until % partitions;
         if (until - from < partitions) {
             feed.nextPartNanos = nanos() + NANOS_PER_BYTE * (until - from) * record.length;
+        }
+        if (turns != null && feed.nextPartition == 0) {
+            turns.onRoundEnded();
         }
         if (from == 0) {
             feed.sent = marks;

@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -109,7 +110,7 @@ public final class StageLayout {
     /** What a join keeps while one of its sides is ahead, if this is the name of some. An export has it as bytes. */
     public Optional<State> ofJoin(String name) {
         Optional<State> state = JoinState.AS_BYTES.stream()
-                .filter(spec -> stage.tableLookup() != null && spec.name().equals(name))
+                .filter(spec -> spec.name().equals(name) && (stage.tableLookup() != null || (stage.isInternal() && JoinState.isOfTurns(name))))
                 .findAny()
                 .map(spec -> new State(spec, Optional.empty()));
         state.ifPresent(_ -> keepsRecordBytes = true);
@@ -173,7 +174,8 @@ public final class StageLayout {
     }
 
     public void requireCanFire(Timer timer) {
-        if (stage.onTimer() == null
+        boolean isTurn = stage.isInternal() && KeyedTimer.Line.of(timer) == KeyedTimer.Line.TURNS;
+        if (stage.onTimer() == null && !isTurn
                 && (stage.tableLookup() == null || JoinTimer.of(timer).isEmpty())) {
             throw new IllegalArgumentException(
                     "stage " + stage.name() + " has no onTimer(...), so it can have no timers");

@@ -90,18 +90,11 @@ class BroadcastStagesTest {
         "WINDOW, PAUSE", "KEY_BY_AND_WINDOW, PAUSE", "WINDOW_AND_KEY_BY, PAUSE",
         "WINDOW, FAILOVER", "KEY_BY_AND_WINDOW, FAILOVER", "WINDOW_AND_KEY_BY, FAILOVER"
     })
-    void aWindowInABacklogSeesNoOlderRowsThanInCalm(Shape shape, StagedPrices.Outage outage) {
+    void aWindowInABacklogSeesTheRowsOfCalm(Shape shape, StagedPrices.Outage outage) {
         List<Long> calm = resultsOf(shape, StagedPrices.Outage.NONE);
 
         assertThat(calm.stream().distinct()).hasSizeGreaterThan(8);
-        List<Long> results = resultsOf(shape, outage);
-        assertThat(results)
-                .isSorted()
-                .zipSatisfy(calm, (row, inCalm) -> assertThat(row).isGreaterThanOrEqualTo(inCalm));
-        if (shape == Shape.KEY_BY_AND_WINDOW) {
-            KnownBug.expectFailure("KN4b", "60L", () -> assertThat(results).isEqualTo(calm));
-        }
-        assertThat(results).isEqualTo(calm);
+        assertThat(resultsOf(shape, outage)).isEqualTo(calm);
     }
 
     private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage) {
@@ -190,8 +183,7 @@ class BroadcastStagesTest {
     void oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes() {
         Staged job = sendThroughTwoPartitions(onTwoPartitions(Shape.KEY_BY), 3, "ann", "ann");
 
-        KnownBug.expectFailure(
-                "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L));
+        assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);
     }
 
     @Test
@@ -222,7 +214,7 @@ class BroadcastStagesTest {
             job.price("key", "2");
         });
 
-        KnownBug.expectFailure("KN4b", "[2L]", () -> assertThat(job.counts()).containsExactly(1L));
+        assertThat(job.counts()).containsExactly(1L);
     }
 
     @Test

@@ -123,6 +123,7 @@ final class InputResets {
                 before.growths().stream().map(growth -> rewound(growth, resets)).toList(),
                 before.countsKnownUpTo(),
                 before.countUsedByAll(),
+                before.takesTurns(),
                 rewound(before.past(), resets).ifAny());
         context.decisions().decide(new ControlEvent.InputChanged(stage, after));
         planning.renew(

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.savepoints;
 
+import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -176,7 +177,8 @@ public final class Restoration {
     }
 
     private static void decide(
-            LeaderContext context, Origin origin, Savepoint savepoint, JobTopology layout, List<Checkpoint> parts) {
+            LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
+        JobTopology layout = TurnStages.noteIn(found, parts);
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part :
                 cutBetweenGrains(parts, partition -> layout.keepsKeyGroupsWhole(context.job(), partition))) {

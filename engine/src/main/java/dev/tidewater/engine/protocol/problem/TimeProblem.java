@@ -8,5 +8,6 @@ public enum TimeProblem implements ProblemCode {
     IDLENESS_UNCONFIRMED,
     JOIN_ORDER,
     JOIN_WAITING,
+    LOOKUP_WAITING,
     TIME_LEAP,
 }

@@ -1,5 +1,9 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
+import dev.tidewater.engine.worker.join.WaitingRecords;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -16,17 +20,35 @@ import org.jspecify.annotations.Nullable;
  * it has taken effect.
  */
 public final class CallLookups {
+    private enum Role {
+        /** It runs a record as it comes, or a timer. */
+        IN_TURN,
+
+        /** It only puts its record into the state, to wait for its turn. */
+        HOLDS,
+
+        /** It runs a record that has waited for that. */
+        RELEASES,
+
+        /** It runs an event that has had its turn, and has then waited for a join's table. */
+        JOINS
+    }
+
     private final Stage<?, ?> stage;
     private @Nullable RangeLookups range;
     private SourceTime source = SourceTime.UNKNOWN;
     private LookupTime time = LookupTime.TIMELESS;
 
     private Turn turn = Turn.NONE;
+    private Watermark watermark = Watermark.NONE;
+    private Role role = Role.IN_TURN;
 
     /** Null until the call looks at a table. */
     private @Nullable TableView shown;
 
     private int hash;
+    private int partition;
+    private long heldUntilMillis;
     private boolean hasPassedItsTimeOn;
     private boolean showsLatest;
 
@@ -39,9 +61,47 @@ public final class CallLookups {
         range = ofRange;
     }
 
-    /** @param partition the id of the one that the record was read from */
-    public void beginEvent(int keyHash, int partition, Records records, int index) {
+    /** Comes before each attempt at a call. */
+    public void beginAt(Watermark ofCall) {
+        watermark = ofCall;
+        role = Role.IN_TURN;
+    }
+
+    /** Lets go of the records that the watermark keeps. */
+    public void clear() {
+        watermark = Watermark.NONE;
+    }
+
+    /** Returns whether the call's record must wait for its turn, and has been put into its key's state. */
+    public boolean holdIfEarly(WaitingRecords waiting, Optional<SourceMark> mark, Records records, int index) {
+        if (range == null || !stage.isInternal()) {
+            return false;
+        }
+        boolean hasTurn = Envelope.turnOf(records, index) != null;
+        Optional<Turn> own = hasTurn ? Optional.of(range.turns().ofRecord(partition, records, index)) : Optional.empty();
+        Optional<Long> dueMillis = range.turns().waitOf(hash, own, waiting);
+        dueMillis.ifPresent(due -> {
+            waiting.hold(HeldEvent.of(records, index, mark, own), due);
+            role = Role.HOLDS;
+            turn = own.orElse(Turn.NONE);
+            heldUntilMillis = due;
+        });
+        return dueMillis.isPresent();
+    }
+
+    /** For a record whose turn has come. */
+    public void beginTurn(SourceTime ofRecord, Optional<Turn> own) {
         if (range != null) {
+            role = Role.RELEASES;
+            turn = range.turns().notBeforeItsKey(hash, own.orElse(Turn.NONE));
+            begin(range, hash, range.stamps().fromEnvelope(ofRecord));
+        }
+    }
+
+    /** @param fromPartition the id of the one that the record was read from */
+    public void beginEvent(int keyHash, int fromPartition, Records records, int index) {
+        if (range != null) {
+            partition = fromPartition;
             turn = range.turns().ofEvent(keyHash, partition, records, index);
             begin(range, keyHash, range.stamps().sourceOf(records, index));
         }
@@ -57,6 +117,7 @@ public final class CallLookups {
     /** For an event that a join has held. */
     public void beginHeld(SourceTime ofEvent, Optional<Turn> itsTurn) {
         if (range != null) {
+            role = Role.JOINS;
             turn = itsTurn.orElse(Turn.NONE);
             begin(range, hash, range.stamps().fromEnvelope(ofEvent));
         }
@@ -90,12 +151,12 @@ public final class CallLookups {
 
     /** Empty unless the job gives turns, and its stage has a lookup or leads to one. */
     public Optional<Turn> turn() {
-        return range != null && range.turns().areGiven() ? Optional.of(turn) : Optional.empty();
+        return range != null && range.givesTurns() ? Optional.of(turn) : Optional.empty();
     }
 
     /** Adds the call's turn to a record that it sends towards a later stage's lookups. */
     public byte[] withTurn(byte[] envelope) {
-        return range != null && range.turns().areGiven()
+        return range != null && range.givesTurns()
                 ? Envelope.withTurn(envelope, range.turns().encode(turn))
                 : envelope;
     }
@@ -106,19 +167,28 @@ public final class CallLookups {
     }
 
     public void onEventAccepted() {
-        if (range != null) {
+        if (range != null && role != Role.HOLDS) {
             range.stamps().onEvent(source, time);
         }
     }
 
     public void onTurnEnded() {
-        if (range != null) {
-            range.turns().onTaken(hash, turn);
+        if (range == null) {
+            return;
         }
-        if (range != null && shown != null) {
+        switch (role) {
+            case IN_TURN -> range.turns().onTaken(hash, turn, watermark);
+            case HOLDS -> range.turns().onHeld(turn, heldUntilMillis, watermark);
+            case RELEASES -> {
+                range.turns().onTaken(hash, turn, watermark);
+                range.stamps().onEvent(source, time);
+            }
+            case JOINS -> {}
+        }
+        if (shown != null) {
             range.onSeen(hash, shown);
         }
-        if (range != null && (shown != null || hasPassedItsTimeOn)) {
+        if (shown != null || hasPassedItsTimeOn) {
             range.stamps().onTimeUsed(source);
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 /** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. */
 final class InputTurns implements TurnSource {
     private final List<PartitionTurns> sources;
+    private final ConfirmedEnds ends;
     private final WindowCuts cuts;
 
     /** @param dueMillis no turn is due before this, since an earlier owner may have given that */
@@ -24,6 +26,7 @@ final class InputTurns implements TurnSource {
             long dueMillis,
             BooleanSupplier areGiven) {
         this.cuts = cuts;
+        this.ends = ends;
         this.sources = queues.stream()
                 .map(queue -> {
                     PartitionTurns turns = new PartitionTurns(queue, ends.windows(), cuts, steps, dueMillis, areGiven);
@@ -57,6 +60,18 @@ final class InputTurns implements TurnSource {
     @Override
     public long knownWatermark() {
         return sources.stream().mapToLong(PartitionTurns::knownWatermark).min().orElseThrow();
+    }
+
+    @Override
+    public long progressMillis() {
+        long dueMillis = Long.MAX_VALUE;
+        for (int i = 0; i < sources.size(); i++) {
+            if (!sources.get(i).catchUp()) {
+                return WatermarkRule.NONE;
+            }
+            dueMillis = Math.min(dueMillis, sources.get(i).dueMillis());
+        }
+        return Math.max(dueMillis, ends.deliveredMillis());
     }
 
     /** Whether the turns of its records rise in the order in which it processes them. */

@@ -30,8 +30,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeLookups {
     /** What the ranges of one term share. */
-    public record Shared(BroadcastCopies copies, Joins joins, InputOrder order, JobClock clock, LongSupplier nanos) {}
+    public record Shared(BroadcastCopies copies, Joins joins, InputOrder order, JobClock clock, LongSupplier nanos) {
+        /** Whether the job's feature level allows for that. */
+        boolean givesTurns() {
+            return joins.has(Feature.LOOKUP_CUTS);
+        }
+    }
 
+    private final Shared shared;
     private final Stage<?, ?> stage;
     private final int stageNumber;
     private final BroadcastCopies copies;
@@ -56,6 +62,7 @@ public final class RangeLookups {
             @Nullable InputProgress progress,
             Checkpoint start,
             long createdMillis) {
+        this.shared = shared;
         this.stage = stage;
         this.stageNumber = stageNumber;
         this.copies = shared.copies;
@@ -68,18 +75,32 @@ public final class RangeLookups {
                 createdMillis);
         this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
         this.seen = new SeenCuts(tables, stamps, lastPast);
+        BroadcastPast inherited = lastPast;
         this.turns = new RangeTurns(
-                joins,
+                shared,
+                stageNumber,
                 start,
+                progress,
                 (steps, reached) -> progress instanceof ConfirmedEnds ends
                         ? new InputTurns(
                                 sources,
                                 ends,
-                                new WindowCuts(shared, stage, stamps, lastPast),
+                                new WindowCuts(shared, stage, stamps, inherited),
                                 steps,
-                                reached.dueMillis(),
-                                () -> joins.has(Feature.LOOKUP_CUTS))
-                        : new SentTurns());
+                                reached.highest().dueMillis(),
+                                shared::givesTurns)
+                        : new SentTurns(
+                                shared,
+                                stageNumber,
+                                sources.getFirst(),
+                                tables.copies(),
+                                steps,
+                                reached,
+                                inherited.mayHoldRecords()));
+    }
+
+    boolean givesTurns() {
+        return shared.givesTurns();
     }
 
     public RangeTurns turns() {
@@ -89,7 +110,7 @@ public final class RangeLookups {
     /** For a checkpoint at the input's present position. It is empty while there is nothing to record. */
     public Optional<BroadcastPast> past() {
         Optional<BroadcastPast> byStamps = stamps.past();
-        if (!turns.areGiven()) {
+        if (!givesTurns()) {
             return byStamps;
         }
         if (goesByCuts()) {
@@ -110,7 +131,7 @@ public final class RangeLookups {
                     BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
                 LookupTime time = stamps.timeOf(stamps.sourceOf(records, index));
                 TableView view = goesByCuts()
-                        ? cutOf(turns.ofDryCall(partition, records, index), time, tables.cutAt(tables.sinceMillis()))
+                        ? cutOf(turns.ofRecord(partition, records, index), time, tables.cutAt(tables.sinceMillis()))
                         : new TableView.ByStamps(time.onClockAheadBy(tables.aheadMillis()));
                 return rows(table, view, onRefusal);
             }
@@ -181,7 +202,7 @@ public final class RangeLookups {
     }
 
     private boolean goesByCuts() {
-        return turns.areGiven() && joins.orderOf(stageNumber).isEmpty() && stamps.isReady();
+        return givesTurns() && joins.orderOf(stageNumber).isEmpty() && stamps.isReady();
     }
 
     private boolean isBackfillOrPrompt(LookupTime time) {

@@ -3,58 +3,84 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputBatch;
-import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.join.InputProgress;
+import dev.tidewater.engine.worker.join.JoinInput;
+import dev.tidewater.engine.worker.join.SenderProgress;
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Turn}s of one range's calls. An event has that of its record. A timer in event time has that of the step at which the watermark
- * passed it, and a timer in processing time has no cut.
+ * The {@link Turn}s of one range's calls, and what later stages are told of them. An event has the turn of its record. A timer in event
+ * time has that of the step at which the watermark passed it, and a timer in processing time has no cut.
  */
 public final class RangeTurns {
     /** Each commit of the range has them, so it keeps fewer than its memory does. */
     private static final int MAX_STORED_STEPS = 256;
 
-    /** Makes the range's source of turns. */
-    interface Maker {
-        TurnSource make(TurnSteps steps, Turn reached);
-    }
-
-    private final Joins joins;
+    private final RangeLookups.Shared shared;
+    private final boolean hasEventTime;
     private final TurnSteps steps = new TurnSteps();
 
     /** The turns of the calls that have taken effect. */
     private final KeyFloors<Turn> reached;
 
     private final TurnSource source;
+
+    /** The same, if the range reads an internal topic. */
+    private final @Nullable SentTurns sent;
+
+    /** For each stage that it sends to, the watermark below which every partition has been given its steps. */
+    private final Map<Integer, Long> delivered = new TreeMap<>();
+
+    private final LongUnaryOperator behindJoin;
     private long shownWatermark;
+    private long progressMillis = WatermarkRule.NONE;
     private Turn lastEncoded = Turn.NONE;
     private byte[] lastBytes = Turn.FORMAT.encode(Turn.NONE);
 
-    RangeTurns(Joins joins, Checkpoint start, Maker maker) {
+    /** @param progress that for joins, which must not overtake the records that wait for their turns */
+    RangeTurns(
+            RangeLookups.Shared shared,
+            int stage,
+            Checkpoint start,
+            @Nullable InputProgress progress,
+            BiFunction<TurnSteps, KeyFloors<Turn>, TurnSource> newSource) {
         Optional<BroadcastPast.Turns> stored = start.broadcastPast().flatMap(BroadcastPast::turns);
-        this.joins = joins;
+        this.shared = shared;
+        this.hasEventTime = shared.joins().hasEventTime(stage);
         this.reached =
                 KeyFloors.of(stored.map(BroadcastPast.Turns::reached).orElse(new TurnFloors(Turn.NONE, List.of())));
         this.shownWatermark = start.watermark();
         stored.ifPresent(turns -> turns.steps().forEach(steps::add));
-        joins.clock().observeStored(reached.highest().raisedTo(steps.last()).dueMillis());
-        this.source = maker.make(steps, reached.highest());
-    }
-
-    /** Whether the job's feature level allows for them. */
-    public boolean areGiven() {
-        return joins.has(Feature.LOOKUP_CUTS);
+        shared.order().clock().observeStored(reached.highest().raisedTo(steps.last()).dueMillis());
+        shared.joins().receiversOfTurns(stage).forEach(next -> delivered.put(next, WatermarkRule.NONE));
+        this.source = newSource.apply(steps, reached);
+        this.sent = source instanceof SentTurns turns ? turns : null;
+        this.behindJoin = progress instanceof JoinInput join ? join.newDelay()::delay : millis -> millis;
+        if (sent != null && progress instanceof JoinInput join) {
+            join.lagBehind(sent.newDelay());
+        } else if (sent != null && progress instanceof SenderProgress senders) {
+            senders.lagBehind(sent.newDelay());
+        }
     }
 
     /** Whether a call may be made for a record, and for those before it in its batch. If not, it sets about finding their turns. */
@@ -62,16 +88,28 @@ public final class RangeTurns {
         return source.admits(batch, batch.records().offsets()[index]);
     }
 
-    /** Whether the range may act on a watermark in full. */
+    /** Whether the turns are known of the records that have raised a watermark, in whichever of the range's sources. */
     public boolean admits(Watermark watermark) {
-        long limit = source.watermarkLimit();
+        long limit = sent == null ? source.watermarkLimit() : Long.MAX_VALUE;
         return limit == Long.MAX_VALUE || !watermark.hasReached(Math.max(limit, shownWatermark) + 1);
+    }
+
+    public boolean admitsTimer() {
+        return sent == null || sent.admitsTimer();
     }
 
     /** How much of its input's watermark the range may act on. That never falls. */
     public long cap(long watermark) {
-        shownWatermark = Math.max(shownWatermark, Math.min(watermark, source.watermarkLimit()));
+        if (watermark > shownWatermark) {
+            shownWatermark = Math.max(shownWatermark, Math.min(watermark, source.watermarkLimit()));
+        }
         return Math.min(watermark, shownWatermark);
+    }
+
+    /** The same for events and checkpoints. Those of a range that reads one of the job's inputs have their partition's in full. */
+    public Watermark capAsRead(Watermark watermark) {
+        long capped = sent == null ? Long.MAX_VALUE : cap(watermark.millis());
+        return capped < watermark.atMost() ? Watermark.of(capped) : watermark;
     }
 
     /** Timers in event time up to this may be started ahead. */
@@ -79,18 +117,78 @@ public final class RangeTurns {
         return source.knownWatermark();
     }
 
-    /** Says that no timer up to a time is left. */
-    public void onFiredThrough(long watermark) {
-        steps.forget(watermark, Long.MAX_VALUE);
+    public Frontier.Turns forFrontier() {
+        return sent == null ? Frontier.Turns.NONE : sent;
+    }
+
+    /** Empty unless the range reads an internal topic. */
+    public Optional<TurnOrder> order() {
+        return Optional.ofNullable(sent);
+    }
+
+    public boolean holdsRecords() {
+        return sent != null && sent.holdsRecords();
+    }
+
+    /** For any time that the range passes on, and that must not overtake the records which wait for their turns. */
+    public LongUnaryOperator newDelay() {
+        return sent == null ? millis -> millis : sent.newDelay()::delay;
+    }
+
+    /** See {@link SentTurns#flush}. */
+    public void flush() {
+        if (sent != null) {
+            sent.flush();
+        }
+    }
+
+    public Optional<Problem> problem(JobTopology topology) {
+        return sent == null ? Optional.empty() : sent.problem(topology);
+    }
+
+    /** @param firedThrough no timer up to this is left */
+    public void tick(long firedThrough) {
+        steps.forget(delivered.values().stream().reduce(firedThrough, Math::min));
+        if (sent != null) {
+            sent.tick();
+        }
+    }
+
+    /**
+     * For a mark: the range will send no new cut whose turn is due before this.
+     *
+     * @param hasFiredAll whether its mark is as high as its watermark. If not, the progress must wait for that
+     */
+    public long nextProgress(boolean hasFiredAll) {
+        if (hasFiredAll) {
+            progressMillis = Math.max(progressMillis, source.progressMillis());
+        }
+        return behindJoin.applyAsLong(progressMillis);
+    }
+
+    /** Those that must go with a mark to a later stage. */
+    public List<TurnStep> stepsFor(int stage, long mark) {
+        steps.onTold(mark);
+        return steps.between(delivered.getOrDefault(stage, WatermarkRule.NONE), mark);
+    }
+
+    /** Says that all partitions of a stage have been sent the steps for a mark. */
+    public void onDelivered(int stage, long mark) {
+        delivered.merge(stage, mark, Math::max);
     }
 
     Turn ofEvent(int hash, int partition, Records records, int index) {
-        Turn own = source.turnOf(partition, records, index);
-        return own.dueAt(Math.max(own.dueMillis(), reached.of(hash).dueMillis()));
+        return notBeforeItsKey(hash, source.turnOf(partition, records, index));
     }
 
-    Turn ofDryCall(int partition, Records records, int index) {
+    /** As the range was given it, or has found it. */
+    Turn ofRecord(int partition, Records records, int index) {
         return source.turnOf(partition, records, index);
+    }
+
+    /** A later stage would otherwise let it pass the key's earlier records. */
+    Turn notBeforeItsKey(int hash, Turn own) {
+        return own.dueAt(Math.max(own.dueMillis(), reached.of(hash).dueMillis()));
     }
 
     Turn ofTimer(int hash, Timer timer) {
@@ -98,16 +196,42 @@ public final class RangeTurns {
         Optional<Turn> step = timer.domain() == Timer.Domain.EVENT_TIME
                 ? steps.turnFor(SkippedTimer.originalOf(timer).atMillis())
                 : Optional.empty();
-        return step.map(needed -> floor.followedBy(needed.dueAt(Math.max(needed.dueMillis(), floor.dueMillis()))))
+        return step.map(needed -> floor.followedBy(notBeforeItsKey(hash, needed)))
                 .orElseGet(() -> new Turn(floor.dueMillis(), TableCut.NONE));
     }
 
-    /** Says that a call has taken effect. */
-    void onTaken(int hash, Turn turn) {
+    /** See {@link SentTurns#waitOf}. */
+    Optional<Long> waitOf(int hash, Optional<Turn> own, WaitingRecords waiting) {
+        return sent == null ? Optional.empty() : sent.waitOf(hash, own, waiting);
+    }
+
+    /** Says that a call has put its record into the state. If that is due later than its sender said, no step protects it yet. */
+    void onHeld(Turn own, long dueMillis, Watermark watermark) {
+        if (sent != null) {
+            sent.onHeld(dueMillis);
+        }
+        if (hasEventTime && dueMillis > own.dueMillis()) {
+            steps.awaitAbove(watermark.millis(), own.dueAt(dueMillis));
+        }
+    }
+
+    /** Says that a call has taken effect. A later stage may hold what it has sent, and its watermark must then wait too. */
+    void onTaken(int hash, Turn turn, Watermark watermark) {
+        boolean isNew = turn.seesMoreThan(reached.highest());
         if (source instanceof InputTurns input && !input.hasOneSource()) {
             reached.raise(hash, turn);
         } else {
             reached.raiseAll(turn);
+        }
+        if (isNew && !delivered.isEmpty()) {
+            shared.joins().wantProgress();
+        }
+        // The exact watermark may cost a call of the job's function, so a bound is tried first.
+        if (hasEventTime
+                && !delivered.isEmpty()
+                && turn.dueMillis() != Turn.NONE.dueMillis()
+                && steps.watermarkBefore(turn.dueMillis()) > watermark.atLeast()) {
+            steps.awaitAbove(watermark.millis(), turn);
         }
     }
 
@@ -125,7 +249,7 @@ public final class RangeTurns {
         return new BroadcastPast.Turns(
                 KeyFloors.toStore(reached),
                 Stream.concat(steps.atMost(MAX_STORED_STEPS).stream(), unknown).toList(),
-                false,
+                holdsRecords(),
                 source instanceof InputTurns input ? input.aheadMillis() : 0);
     }
 }

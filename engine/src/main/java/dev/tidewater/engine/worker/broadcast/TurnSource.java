@@ -17,4 +17,7 @@ sealed interface TurnSource permits InputTurns, SentTurns {
 
     /** The highest watermark whose turn is known, also among the records that the range has only read. */
     long knownWatermark();
+
+    /** The range will give no call a new cut whose turn is due before this. Its timers are not counted. */
+    long progressMillis();
 }

@@ -48,6 +48,14 @@ public final class TurnSteps {
         return below == 0 ? Optional.empty() : Optional.of(steps.get(below - 1).turn());
     }
 
+    /** Has the watermark wait for a time before it rises further, unless it does so already. */
+    void awaitAbove(long watermark, Turn turn) {
+        Optional<Turn> present = turnFor(Math.min(watermark, Long.MAX_VALUE - 1) + 1);
+        if (present.isEmpty() || present.get().dueMillis() < turn.dueMillis()) {
+            add(new TurnStep(watermark, present.orElse(Turn.NONE.raisedTo(turn)).dueAt(turn.dueMillis())));
+        }
+    }
+
     /** The highest watermark that needs no turn which is due at a time or later. */
     long watermarkBefore(long dueMillis) {
         int earlier = countDueBefore(dueMillis);
@@ -70,9 +78,9 @@ public final class TurnSteps {
         toldWatermark = Math.max(toldWatermark, watermark);
     }
 
-    /** Forgets the steps below a watermark that are due before a time, apart from the last of them. */
-    void forget(long watermark, long dueMillis) {
-        int passed = Math.min(countBelow(watermark), countDueBefore(dueMillis));
+    /** Forgets the steps below a watermark. The last of them stays, and stands for the others. */
+    void forget(long watermark) {
+        int passed = countBelow(watermark);
         if (passed > 1) {
             steps.subList(0, passed - 1).clear();
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -177,7 +178,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
-        this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, this), lookups);
+        this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, this), new WaitingRecords(this), lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 
@@ -327,6 +328,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         earlierWrites = null;
         access.clear();
         joinCall.clear();
+        lookups.clear();
         emissions.clear();
         timers.clear();
         key = null;
@@ -574,6 +576,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         givenUpValue = null;
         hasServiceFailed = false;
         joinCall.begin();
+        lookups.beginAt(watermark);
         if (timer != null) {
             lookups.beginTimer(ofKey.hash(), timer);
         } else {
@@ -640,7 +643,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
             return false;
         }
         sourceMark = marker.markOf(batch, index, timestampMillis, watermark, places);
-        if (!joinCall.takeRecord(decodedKey, Objects.requireNonNull(key).hash(), value, batch, index)) {
+        if (!joinCall.takeRecord(decodedKey, Objects.requireNonNull(key).hash(), value, sourceMark, batch, index)) {
             stage.function().process(decodedKey, value, this);
         }
         return true;
@@ -664,10 +667,10 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
             return Outcome.DONE;
         }
         JoinState.HeldEvent event = joinCall.takeTimer(ofJoin.get()).orElse(null);
-        if (event == null || ofJoin.get().kind() == JoinTimer.Kind.DROP) {
+        if (event == null || ofJoin.get().dropsItsRecord()) {
             return Outcome.DONE;
         }
-        return ofJoin.get().kind() == JoinTimer.Kind.DEAD_LETTER
+        return ofJoin.get().rejectsItsRecord()
                 ? new Outcome.Rejected(Outcome.Rejected.SKIPPED)
                 : joinHeld(ofKey, ofJoin.get(), event);
     }
@@ -675,9 +678,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private Outcome joinHeld(KeyHandle ofKey, JoinTimer due, JoinState.HeldEvent event) {
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
-        lookups.beginHeld(event.source(), event.turn());
         try {
-            joinCall.join(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), event);
+            joinCall.resume(due, stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), ofKey.hash(), event);
             if (isTooLarge(ofKey)) {
                 throw tooLarge();
             }

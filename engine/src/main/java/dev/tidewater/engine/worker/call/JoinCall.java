@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
@@ -17,16 +19,18 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link JobCall} that serves joins: it puts the {@link AlignedJoin} before the function, and passes the call's {@link SourceTime} on. */
+/** The part of a {@link JobCall} that serves joins: it puts the wait for a turn and the {@link AlignedJoin} before the function, and passes the call's {@link SourceTime} on. */
 final class JoinCall<K, V> {
     private final Joins joins;
     private final int stageNumber;
     private final AlignedJoin<K, V> join;
+    private final WaitingRecords waiting;
     private final CallLookups lookups;
     private @Nullable InputProgress range;
     private @Nullable HeldEvent released;
 
-    JoinCall(Joins joins, int stageNumber, AlignedJoin<K, V> join, CallLookups lookups) {
+    JoinCall(Joins joins, int stageNumber, AlignedJoin<K, V> join, WaitingRecords waiting, CallLookups lookups) {
+        this.waiting = waiting;
         this.lookups = lookups;
         this.joins = joins;
         this.stageNumber = stageNumber;
@@ -44,7 +48,11 @@ final class JoinCall<K, V> {
     }
 
     /** Returns false if the record is for the stage's function itself. */
-    boolean takeRecord(K key, int hash, V value, Records records, int index) throws Exception {
+    boolean takeRecord(K key, int hash, V value, Optional<SourceMark> mark, Records records, int index) throws Exception {
+        boolean isAtOnce = range instanceof JoinInput ofJoin && ofJoin.takesAtOnce(records, index);
+        if (!isAtOnce && lookups.holdIfEarly(waiting, mark, records, index)) {
+            return true;
+        }
         if (range instanceof JoinInput input) {
             join.onRecord(input, key, hash, value, lookups.turn(), records, index);
             return true;
@@ -58,8 +66,15 @@ final class JoinCall<K, V> {
         return released();
     }
 
-    void join(K key, HeldEvent event) throws Exception {
-        join.join(input(), key, event);
+    /** Goes on with the record that a timer has taken out of the state. */
+    void resume(JoinTimer timer, K key, int hash, HeldEvent event) throws Exception {
+        if (timer.kind() == JoinTimer.Kind.TURN) {
+            lookups.beginTurn(event.source(), event.turn());
+            join.onTurn(input(), key, hash, lookups.turn(), event);
+        } else {
+            lookups.beginHeld(event.source(), event.turn());
+            join.join(input(), key, event);
+        }
     }
 
     Optional<HeldEvent> released() {

@@ -217,7 +217,7 @@ public final class Stages {
                     .map(time -> boundedLateness(
                             stage, time, partition, history, commits, guard, surroundings, used, lookups));
         }
-        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
+        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader, lookups == null ? Frontier.Turns.NONE : lookups.turns().forFrontier()));
     }
 
     /** The partitions of the stages that write to a stage's internal topic. */

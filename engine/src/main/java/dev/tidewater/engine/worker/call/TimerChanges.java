@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
@@ -178,7 +179,7 @@ public final class TimerChanges implements Timers {
 
     private Timer usable(Timer timer) {
         checkThread.run();
-        if (stage.onTimer() == null && stage.tableLookup() == null) {
+        if (stage.onTimer() == null && stage.tableLookup() == null && KeyedTimer.Line.of(timer) != KeyedTimer.Line.TURNS) {
             throw new IllegalStateException("stage " + stage.name() + " uses a timer but has no onTimer(...)");
         }
         if (timer.domain() == Timer.Domain.EVENT_TIME && !hasEventTime) {

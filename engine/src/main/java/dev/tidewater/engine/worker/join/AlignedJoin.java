@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import java.nio.ByteBuffer;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -35,6 +36,9 @@ public final class AlignedJoin<K, V> {
 
     private static final long REST_MILLIS = SourceTime.LONGEST_DELIVERY.toMillis() + FIRST_SWEEP_MILLIS;
 
+    /** A record as it was in the join's topic. */
+    private record Arrival(SourceTime source, Optional<Turn> turn, long offset, ByteBuffer value) {}
+
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
     private final Context context;
@@ -51,15 +55,31 @@ public final class AlignedJoin<K, V> {
      */
     public void onRecord(JoinInput input, K key, int hash, V value, Optional<Turn> turn, Records records, int index)
             throws Exception {
-        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
-        long offset = records.offsets()[index];
+        Arrival arrival = new Arrival(Envelope.sourceOf(records, index), turn, records.offsets()[index], ByteBuffer.wrap(records.data(), start, end - start));
+        take(input, key, hash, value, arrival);
+    }
+
+    /** For a record that has waited for its turn, and only now arrives. */
+    public void onTurn(@Nullable JoinInput input, K key, int hash, Optional<Turn> turn, HeldEvent record) throws Exception {
+        V value = decode(record.value());
+        if (input == null) {
+            stage.function().process(key, value, context);
+        } else {
+            take(input, key, hash, value, new Arrival(record.source(), turn, record.offset(), ByteBuffer.wrap(record.value())));
+        }
+    }
+
+    private void take(JoinInput input, K key, int hash, V value, Arrival arrival) throws Exception {
+        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+        ByteBuffer bytes = arrival.value();
+        long offset = arrival.offset();
         Summary summary = summary();
-        boolean isChange = lookup.isChange(records.data(), start, end - start);
+        boolean isChange = lookup.isChange(bytes.array(), bytes.position(), bytes.remaining());
         SourceTime source = lookup.sides().sharesKeyOrder()
                 ? SourceTime.UNKNOWN
-                : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
+                : input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
         if (isChange) {
             keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
@@ -69,7 +89,7 @@ public final class AlignedJoin<K, V> {
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
         } else {
-            hold(input, source, turn, offset, Arrays.copyOfRange(records.data(), start, end), summary);
+            hold(input, source, arrival.turn(), offset, Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()), summary);
         }
     }
 
@@ -81,6 +101,7 @@ public final class AlignedJoin<K, V> {
     public Optional<HeldEvent> onTimer(@Nullable JoinInput input, JoinTimer timer) {
         return switch (timer.kind()) {
             case JOIN, DROP, DEAD_LETTER -> release(timer.number());
+            case TURN, TURN_DROP, TURN_DEAD_LETTER -> new WaitingRecords(context).release(timer.number());
             case WATERMARK -> Optional.empty();
             case SWEEP -> {
                 sweep(input, timer);

@@ -50,7 +50,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     private final SteppedTime appliedTable = new SteppedTime();
 
     /** The stream's progress is passed on once the timers of the events that were held before it have fired. */
-    private final SteppedTime releasedStream = new SteppedTime();
+    private final BehindHeld releasedStream = newDelay();
 
     /** The offset after the last change that has been read: of all keys, and of those in each bucket of hashes. */
     private long changesEnd;
@@ -130,8 +130,22 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
 
     @Override
     public long deliveredMillis() {
-        releasedStream.add(lastDueMillis + 1, stream.deliveredMillis());
-        return releasedStream.advanceTo(firstTimerMillis.getAsLong());
+        return releasedStream.delay(stream.deliveredMillis());
+    }
+
+    /** For any time that the range passes on, and that must not overtake the events which it holds. */
+    public BehindHeld newDelay() {
+        return new BehindHeld(() -> firstTimerMillis.getAsLong(), () -> lastDueMillis);
+    }
+
+    /** Says that the stream's events may first wait for their turns. */
+    public void lagBehind(BehindHeld turns) {
+        stream.lagBehind(turns);
+    }
+
+    /** Whether a record must reach the join as it arrives, and so takes no turn. */
+    public boolean takesAtOnce(Records records, int index) {
+        return !lookup.sides().sharesKeyOrder() && isChange(records, index);
     }
 
     /** Whether its state may have events that wait for the table. */

@@ -1,5 +1,8 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.Arrays;
+import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
@@ -36,12 +39,42 @@ public final class JoinState {
     /** The timestamp of the last change whose old row has been deleted. It goes when the row goes, so nothing stays of a deleted key. */
     static final ValueSpec<Long> FORGOTTEN = new ValueSpec<>(NAME_START + ".forgotten", Codecs.LONG);
 
+    /** See {@link WaitingRecords}. A stage needs no join to have these two. */
+    static final ValueSpec<Waiting> WAITING =
+            new ValueSpec<>(NAME_START + ".turns", codec(Waiting::toBytes, Waiting::read));
+
+    static final MapSpec<Long, HeldEvent> WAITING_RECORDS =
+            new MapSpec<>(WAITING.name() + ".records", Codecs.LONG, codec(HeldEvent::toBytes, HeldEvent::read));
+
     /** All of them, as exports have them. */
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
-            new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES));
+            new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
+            new ValueSpec<>(WAITING.name(), Codecs.BYTES),
+            new MapSpec<>(WAITING_RECORDS.name(), Codecs.BYTES, Codecs.BYTES));
+
+    /**
+     * @param next the number of the next record to be held
+     * @param barrierMillis when the last record with no turn is due
+     */
+    record Waiting(long next, long count, long lastDueMillis, long barrierMillis) {
+        static final Waiting NONE = new Waiting(0, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+
+        private byte[] toBytes() {
+            return ByteBuffer.allocate(4 * Long.BYTES)
+                    .putLong(next)
+                    .putLong(count)
+                    .putLong(lastDueMillis)
+                    .putLong(barrierMillis)
+                    .array();
+        }
+
+        private static Waiting read(ByteBuffer in) {
+            return new Waiting(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        }
+    }
 
     /**
      * Says what the two maps hold, so that most calls need not read them. A key has none while they are empty.
@@ -158,6 +191,23 @@ public final class JoinState {
             byte[] value) {
         private static final long HAS_TURN = 1L << 62;
 
+        /** For a record that waits for its turn, before any join has seen it. */
+        public static HeldEvent of(Records records, int index, Optional<SourceMark> mark, Optional<Turn> turn) {
+            int start = records.valueStarts()[index];
+            return new HeldEvent(
+                    Envelope.sourceOf(records, index),
+                    records.offsets()[index],
+                    Envelope.timestampOf(records, index),
+                    WatermarkRule.NONE,
+                    WatermarkRule.NONE,
+                    mark,
+                    turn,
+                    Arrays.copyOfRange(
+                            records.data(),
+                            start + Envelope.headerBytes(records, index),
+                            start + records.valueLengths()[index]));
+        }
+
         private byte[] toBytes() {
             int markBytes = mark.isPresent() ? SourceMark.BYTES : 0;
             Optional<byte[]> encoded = turn.map(Turn.FORMAT::encode);
@@ -258,6 +308,11 @@ public final class JoinState {
 
     public static boolean includes(String stateName) {
         return stateName.startsWith(NAME_START);
+    }
+
+    /** Whether any stage behind a {@code keyBy} may have it, with or without a join. */
+    public static boolean isOfTurns(String stateName) {
+        return stateName.startsWith(WAITING.name());
     }
 
     private static byte[] rest(ByteBuffer in) {

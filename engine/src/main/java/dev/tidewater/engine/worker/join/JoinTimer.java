@@ -5,7 +5,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 
 /**
- * A timer that a join has set. Its tag is U+0002, the letter of its kind and its number in hex. No job's timer and no operator's has
+ * A timer that a join has set, or a stage for a record that waits for its turn. Its tag is U+0002, the letter of its kind and its number in hex. No job's timer and no operator's has
  * such a tag. Savepoints keep these, so the layout must not change.
  *
  * @param number that of a held event among its key's; or for a sweep, how long before its time it was set
@@ -22,7 +22,13 @@ public record JoinTimer(Kind kind, long atMillis, long number) {
         /** Never fires. It lies in event time, where it keeps the watermark that is passed on behind a held event. */
         WATERMARK('w'),
         /** Deletes the earlier versions of a row that no event can need any more. */
-        SWEEP('s');
+        SWEEP('s'),
+        /** Runs a record that has waited for its turn. This and the next two lie in a line of their own, which knows their letters. */
+        TURN('t'),
+        /** As {@link #DROP}, for a {@link #TURN}. */
+        TURN_DROP('p'),
+        /** As {@link #DEAD_LETTER}, for a {@link #TURN}. */
+        TURN_DEAD_LETTER('q');
 
         private final char letter;
 
@@ -50,9 +56,20 @@ public record JoinTimer(Kind kind, long atMillis, long number) {
 
     /** The timer that clears up after this one, if an operator skips it. */
     public Timer afterSkip(boolean deadLetter) {
-        return kind == Kind.JOIN
-                ? new JoinTimer(deadLetter ? Kind.DEAD_LETTER : Kind.DROP, atMillis, number).toTimer()
-                : new JoinTimer(kind, atMillis + 1, number).toTimer();
+        JoinTimer next = switch (kind) {
+            case JOIN -> new JoinTimer(deadLetter ? Kind.DEAD_LETTER : Kind.DROP, atMillis, number);
+            case TURN -> new JoinTimer(deadLetter ? Kind.TURN_DEAD_LETTER : Kind.TURN_DROP, atMillis, number);
+            default -> new JoinTimer(kind, atMillis + 1, number);
+        };
+        return next.toTimer();
+    }
+
+    public boolean dropsItsRecord() {
+        return kind == Kind.DROP || kind == Kind.TURN_DROP;
+    }
+
+    public boolean rejectsItsRecord() {
+        return kind == Kind.DEAD_LETTER || kind == Kind.TURN_DEAD_LETTER;
     }
 
     Timer toTimer() {

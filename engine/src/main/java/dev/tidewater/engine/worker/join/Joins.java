@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.BitSet;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
@@ -45,6 +46,7 @@ public final class Joins {
     /** For each join's stage, the time of day at which that load began. */
     private final long[] loadStartMillis;
 
+    private final BitSet takesTurns = new BitSet();
     private JobTopology topology;
     private @Nullable InputProgress running;
     private boolean wantsProgress = true;
@@ -66,6 +68,11 @@ public final class Joins {
 
     public void update(JobTopology latest) {
         topology = latest;
+        takesTurns.clear();
+        new StagesOnTheWay(job, stage -> !stage.broadcastTables().isEmpty() && orderOf(job.stages().indexOf(stage)).isEmpty())
+                .stream()
+                .filter(stage -> topology.inputs().get(stage).state().takesTurns())
+                .forEach(takesTurns::set);
         involved.stream()
                 .forEach(stage -> loadMillis[stage] =
                         isLoading(stage) ? Long.MAX_VALUE : Math.min(loadMillis[stage], clock.nowMillis()));
@@ -94,6 +101,23 @@ public final class Joins {
     /** Whether the job's present feature level has it. */
     public boolean has(Feature feature) {
         return topology.has(feature);
+    }
+
+    /** Whether a stage is to hold records until their turns. That is of no use if an operator has said what all its lookups go by. */
+    public boolean takesTurns(int stage) {
+        return takesTurns.get(stage);
+    }
+
+    /** The later stages on the way to a lookup that a stage sends to. */
+    public List<Integer> receiversOfTurns(int stage) {
+        return toLookups.stream()
+                .filter(next -> job.sendersTo(job.stages().get(next)).contains(job.stages().get(stage)))
+                .boxed()
+                .toList();
+    }
+
+    public boolean hasEventTime(int stage) {
+        return job.hasEventTime(job.stages().get(stage));
     }
 
     public boolean leadsToLookups(int stage) {
@@ -160,7 +184,7 @@ public final class Joins {
         }
         TableLookup<?, ?> lookup = stage.tableLookup();
         if (lookup == null || KeyGroups.isCutBy(input.range().slice())) {
-            return progressOf(job.sendersTo(stage).stream().map(Stage::name).toList(), input);
+            return newSenderProgress(input);
         }
         return new JoinInput(
                 input,
@@ -260,6 +284,16 @@ public final class Joins {
 
     private InputState stateOf(Stage<?, ?> stage) {
         return topology.inputs().get(job.stages().indexOf(stage)).state();
+    }
+
+    /** Of all that send to a range's internal topic, whether or not it is on the way to a join. */
+    public SenderProgress newSenderProgress(InputQueue input) {
+        Stage<?, ?> stage = job.stages().get(topology.stageOf(input.range().partition()));
+        List<Integer> senders = job.sendersTo(stage).stream()
+                .flatMapToInt(sender -> topology.partitionsOf(job.stages().indexOf(sender)))
+                .boxed()
+                .toList();
+        return new SenderProgress(input, clock, senders);
     }
 
     private SenderProgress progressOf(List<String> senders, InputQueue input) {

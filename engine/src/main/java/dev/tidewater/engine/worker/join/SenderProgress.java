@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.function.LongUnaryOperator;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.LowestMark;
 import dev.tidewater.engine.time.ProgressClock;
@@ -13,6 +14,7 @@ public final class SenderProgress implements InputProgress, Frontier.Reader {
     private final ProgressClock clock;
     private final LowestMark marks;
     private final SteppedTime byOffset = new SteppedTime();
+    private LongUnaryOperator delay = millis -> millis;
 
     /** @param senders their partitions, as the job numbers them */
     SenderProgress(InputQueue input, ProgressClock clock, List<Integer> senders) {
@@ -35,15 +37,20 @@ public final class SenderProgress implements InputProgress, Frontier.Reader {
 
     @Override
     public long deliveredMillis() {
-        return byOffset.advanceTo(input.position());
+        return delay.applyAsLong(byOffset.advanceTo(input.position()));
+    }
+
+    /** Says that the senders' records may wait for their turns, and count as delivered only then. */
+    public void lagBehind(BehindHeld turns) {
+        delay = turns::delay;
     }
 
     /** The progress once the range has processed all that it has read. */
-    long readMillis() {
+    public long readMillis() {
         return marks.lowest();
     }
 
-    int slowestPartition() {
+    public int slowestPartition() {
         return marks.lowestPartition();
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.engine.time.Watermark;
+import java.util.function.UnaryOperator;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.RangeInput;
@@ -12,10 +14,15 @@ public final class RangePosition {
 
     private final InputQueue home;
     private final RangeInput input;
+    private final UnaryOperator<Watermark> cap;
     private @Nullable Stop stop;
 
-    /** @param home the source that reads its own partition. That is all of its input, unless the topic has gained partitions */
-    public RangePosition(InputQueue home, RangeInput input) {
+    /**
+     * @param home the source that reads its own partition. That is all of its input, unless the topic has gained partitions
+     * @param cap keeps a watermark behind the records that have left the input, and wait for their turns
+     */
+    public RangePosition(InputQueue home, RangeInput input, UnaryOperator<Watermark> cap) {
+        this.cap = cap;
         this.home = home;
         this.input = input;
     }
@@ -35,11 +42,11 @@ public final class RangePosition {
 
     /** Of all its sources together. */
     public long watermark() {
-        return stop == null ? input.watermark() : stop.watermark();
+        return stop == null ? cap.apply(input.lazyWatermark()).millis() : stop.watermark();
     }
 
     public long homeWatermark() {
-        return stop == null ? home.watermark() : stop.homeWatermark();
+        return stop == null ? cap.apply(home.lazyWatermark()).millis() : stop.homeWatermark();
     }
 
     /** In each of its other sources. */
@@ -52,6 +59,6 @@ public final class RangePosition {
     }
 
     public void stop() {
-        stop = new Stop(offset(), watermark(), home.watermark(), input.advances());
+        stop = new Stop(offset(), watermark(), homeWatermark(), input.advances());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.order;
 
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -106,10 +107,20 @@ public final class TableGate implements Gate {
         return Math.min(input.readWatermark(), turns == null ? Long.MAX_VALUE : turns.knownWatermark());
     }
 
-    /** Says that no timer in event time is left up to a time, which it asks for only if it matters. */
-    public void onFiredThrough(LongSupplier watermark) {
+    /** Null unless its stage has a broadcast lookup or leads to one. */
+    public @Nullable RangeTurns turns() {
+        return turns;
+    }
+
+    /** The watermark that the event at the head of the input is to see. */
+    public Watermark headWatermark() {
+        return turns == null ? input.lazyWatermark() : turns.capAsRead(input.lazyWatermark());
+    }
+
+    /** @param firedThrough no timer in event time is left up to this. It is asked for only if it matters */
+    public void tickTurns(LongSupplier firedThrough) {
         if (turns != null && !isStopped) {
-            turns.onFiredThrough(watermark.getAsLong());
+            turns.tick(firedThrough.getAsLong());
         }
     }
 
@@ -119,7 +130,7 @@ public final class TableGate implements Gate {
 
     @Override
     public boolean admitsTimer() {
-        return broadcasts == null || broadcasts.admitsTimer(loop.nanos());
+        return broadcasts == null || (broadcasts.admitsTimer(loop.nanos()) && (turns == null || turns.admitsTimer()));
     }
 
     @Override
@@ -129,7 +140,7 @@ public final class TableGate implements Gate {
 
     @Override
     public boolean holdsEvents() {
-        return join != null && join.holdsEvents();
+        return (join != null && join.holdsEvents()) || (turns != null && turns.holdsRecords());
     }
 
     /** Returns whether what it would record is now worth a commit, though the range is idle. */
@@ -164,6 +175,7 @@ public final class TableGate implements Gate {
     }
 
     public Optional<Problem> problem(JobTopology layout) {
-        return join == null ? Optional.empty() : join.problem(layout, loop.nanos());
+        Optional<Problem> ofJoin = join == null ? Optional.empty() : join.problem(layout, loop.nanos());
+        return turns == null ? ofJoin : ofJoin.or(() -> turns.problem(layout));
     }
 }

@@ -153,7 +153,7 @@ final class CallWindow implements StartedCalls {
             return takeTurn(pending, hot);
         }
         InputBatch batch = input.headBatch();
-        Watermark watermark = keys.watermarkForEventOf(key, input.lazyWatermark());
+        Watermark watermark = keys.watermarkForEventOf(key, tables.headWatermark());
         if (input.headAwaitsJudgement()) {
             running.markJudging(spare);
         }

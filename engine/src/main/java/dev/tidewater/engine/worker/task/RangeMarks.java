@@ -56,6 +56,11 @@ public final class RangeMarks {
         return mark;
     }
 
+    /** Whether no timer that its watermark has passed is left, apart from those with which a join keeps its marks behind its events. */
+    public boolean hasFiredAll() {
+        return timers == null || timers.followsTable() || firedThrough() >= ProposedWatermark.orNone(position.watermark());
+    }
+
     /** Marks of earlier stages that are lower than this would make no difference to its timers or its reads. */
     public long awaitedMark() {
         long awaited = timers == null || !stage.isInternal() ? Long.MAX_VALUE : timers.awaitedWatermark();

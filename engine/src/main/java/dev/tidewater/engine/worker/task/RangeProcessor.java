@@ -1,5 +1,9 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.worker.broadcast.TurnOrder;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -85,8 +89,11 @@ public final class RangeProcessor {
         this.state = state;
         this.backend = state.backend();
         ChangedCells changes = new ChangedCells(backend, taskContext.draft());
-        this.timers = stages.layout().hasTimers(partition) || join != null
-                ? new RangeTimers(taskContext, start.range().slice(), backend, changes, join)
+        boolean hasOwnTimers = stages.layout().hasTimers(partition) || join != null;
+        boolean holdsRecords = start.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
+        Optional<TurnOrder> turns = Optional.ofNullable(lookups).flatMap(it -> it.turns().order());
+        this.timers = hasOwnTimers || holdsRecords || (turns.isPresent() && !KeyGroups.isCutBy(start.range().slice()))
+                ? new RangeTimers(taskContext, start.range().slice(), backend, changes, join, hasOwnTimers, turns.orElse(TurnOrder.atOnce(holdsRecords)))
                 : null;
         this.keys = new RangeKeys(call, backend, taskContext.inputs().layout(), start);
         this.placement = taskContext.inputs().placementOf(call.stage(), partition);
@@ -103,6 +110,10 @@ public final class RangeProcessor {
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.reporter = new RangeReporter(
                 taskContext, position, state, checkpoints, marks, sequencer, tables, failures, window, load);
+    }
+
+    public Range range() {
+        return input.range();
     }
 
     public RangeState state() {
@@ -164,7 +175,7 @@ public final class RangeProcessor {
         if (tables.tickRecorder(checkpoints.sealed())) {
             committer.commitSoon();
         }
-        tables.onFiredThrough(marks::firedThrough);
+        tables.tickTurns(marks::firedThrough);
         reporter.measureLoad();
         if (timers != null) {
             tables.tickJoin(timers);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import java.util.function.UnaryOperator;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -431,7 +432,7 @@ public final class RangeTask implements Participant {
                 handed,
                 frozenCopies,
                 taskContext.committer()::restateSoon);
-        processor = new RangeProcessor(taskContext, start, new RangePosition(input, all), state, progress, lookups);
+        processor = new RangeProcessor(taskContext, start, new RangePosition(input, all, lookups == null ? UnaryOperator.identity() : lookups.turns()::capAsRead), state, progress, lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.worker.broadcast.TurnOrder;
+import dev.tidewater.engine.time.KeyedTimer.Line;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Slice;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A join's stage has only the timers of the join. There the table's progress takes the place of the time of day, and those in event
  * time only hold back the watermark.
+ *
+ * <p>The timers of records that wait for their turns go by the senders' progress. They come after the timers in event time that the
+ * watermark allows, and before those in processing time, with which they are started ahead.
  */
 final class RangeTimers implements TimerSchedule {
     private static final byte[] EMPTY = {};
@@ -35,6 +40,8 @@ final class RangeTimers implements TimerSchedule {
     private final ChangedCells changes;
     private final TimerQueue eventTime;
     private final TimerQueue processingTime;
+    private final TimerQueue turns;
+    private final TurnOrder order;
     private final TimeOfDay clock;
     private final @Nullable JoinInput join;
     private final WriteSet writes = new WriteSet();
@@ -49,13 +56,25 @@ final class RangeTimers implements TimerSchedule {
             Slice slice,
             StateBackend backend,
             ChangedCells changes,
-            @Nullable JoinInput join) {
+            @Nullable JoinInput join,
+            boolean hasOwn,
+            TurnOrder order) {
+        this.order = order;
         this.join = join;
         this.backend = backend;
         this.changes = changes;
         this.clock = taskContext.stages().clock();
-        this.eventTime = new TimerQueue(backend, slice, Timer.Domain.EVENT_TIME, clock, taskContext.wake());
-        this.processingTime = new TimerQueue(backend, slice, Timer.Domain.PROCESSING_TIME, clock, taskContext.wake());
+        this.eventTime = new TimerQueue(backend, slice, Line.EVENT_TIME, clock, taskContext.wake());
+        this.processingTime = new TimerQueue(backend, slice, Line.PROCESSING_TIME, clock, taskContext.wake());
+        this.turns = new TimerQueue(backend, slice, Line.TURNS, clock, taskContext.wake());
+        if (!hasOwn) {
+            eventTime.assumeNone();
+            processingTime.assumeNone();
+        }
+        if (!order.mayHoldRecords()) {
+            turns.assumeNone();
+        }
+        order.watchTimers(turns::earliestMillis);
         if (join != null) {
             join.watchTimers(processingTime::earliestMillis);
         }
@@ -91,17 +110,22 @@ final class RangeTimers implements TimerSchedule {
 
     @Override
     public boolean mayBeDue(long watermark, long nowMillis) {
-        return isPending(watermark) || processingTime.earliestMillis() <= nowMillis;
+        return isPending(watermark) || isTurnDue() || processingTime.earliestMillis() <= nowMillis;
     }
 
     @Override
     public Optional<KeyedTimer> firstDue(long watermark, long nowMillis) {
+        Optional<KeyedTimer> turn = turns.firstDue(order.dueLimitMillis());
+        if (isTurnDue() && !order.capsWatermark()) {
+            return turn;
+        }
         Optional<KeyedTimer> due = join == null ? eventTime.firstDue(watermark) : Optional.empty();
         if (due.isPresent()) {
             return due;
         }
         // Asked even while the others are loading, so that a new owner waits for both domains at once.
         due = processingTime.firstDue(nowMillis);
+        due = isTurnDue() ? turn : due;
         return isPending(watermark) ? Optional.empty() : due;
     }
 
@@ -140,6 +164,7 @@ final class RangeTimers implements TimerSchedule {
     /** Whether one of a key's timers may fire before an event that has this watermark and time. */
     boolean mayHaveDue(KeyHandle key, long watermark, long nowMillis) {
         return mayHaveEventTimeDue(key, watermark)
+                || mayHoldRecordsOf(key)
                 || (processingTime.earliestMillis() <= nowMillis
                         && processingTime.mayHaveBefore(
                                 key, KeyedTimer.boundAfter(Timer.Domain.PROCESSING_TIME, nowMillis)));
@@ -151,14 +176,17 @@ final class RangeTimers implements TimerSchedule {
         boolean itsDomainIsNext = domain == Timer.Domain.EVENT_TIME
                 ? timer.timer().atMillis() <= watermark
                 : !mayHaveEventTimeDue(key, watermark);
-        return itsDomainIsNext && !agendaOf(domain).mayHaveBefore(key, timer.name());
+        boolean mayFollowTurn = timer.line() == Line.PROCESSING_TIME && mayHoldRecordsOf(key);
+        return itsDomainIsNext && !mayFollowTurn && !agendaOf(timer.line()).mayHaveBefore(key, timer.name());
     }
 
     /** See {@link TimerQueue#lookAhead}. */
     void lookAhead(Timer.Domain domain, long limitMillis, Predicate<KeyedTimer> taker) {
-        TimerQueue agenda = agendaOf(domain);
-        if (agenda.earliestMillis() <= limitMillis) {
-            agenda.lookAhead(limitMillis, taker);
+        boolean showsTurns = domain == Timer.Domain.PROCESSING_TIME && isTurnDue();
+        TimerQueue agenda = showsTurns ? turns : agendaOf(Line.of(domain));
+        long limit = showsTurns ? order.aheadLimitMillis() : limitMillis;
+        if (agenda.earliestMillis() <= limit) {
+            agenda.lookAhead(limit, taker);
         }
     }
 
@@ -173,14 +201,12 @@ final class RangeTimers implements TimerSchedule {
     /** Takes the timer that was first off the agenda. {@link #deleteFired} must follow before the next commit is sealed. */
     void onFired(KeyHandle key, KeyedTimer timer) {
         int grain = KeyGroups.of(key.hash());
-        Timer.Domain domain = timer.timer().domain();
-        if (lastFired != null
-                && (grain != lastFiredGrain || domain != lastFired.timer().domain())) {
+        if (lastFired != null && (grain != lastFiredGrain || timer.line() != lastFired.line())) {
             deleteFired();
         }
         lastFired = timer;
         lastFiredGrain = grain;
-        agendaOf(domain).onRemoved(grain, timer.name());
+        agendaOf(timer.line()).onRemoved(grain, timer.name());
         if (timer.name().length > CellNames.USUAL_BYTES) {
             // The queue keeps only a prefix of a long bound, and could read this cell again.
             deleteFired();
@@ -191,7 +217,7 @@ final class RangeTimers implements TimerSchedule {
     void deleteFired() {
         if (lastFired != null) {
             writes.clear();
-            writes.deleteRange(KeyedTimer.boundBefore(lastFired.timer().domain()), CellNames.after(lastFired.name()));
+            writes.deleteRange(KeyedTimer.boundBefore(lastFired.line()), CellNames.after(lastFired.name()));
             addWrites(lastFiredGrain);
             lastFired = null;
         }
@@ -211,7 +237,7 @@ final class RangeTimers implements TimerSchedule {
         writes.clear();
         writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
         addWrites(grain);
-        TimerQueue agenda = agendaOf(timer.domain());
+        TimerQueue agenda = agendaOf(Line.of(timer));
         if (set) {
             agenda.onSet(grain, name, hold);
         } else {
@@ -224,8 +250,21 @@ final class RangeTimers implements TimerSchedule {
                 && eventTime.mayHaveBefore(key, KeyedTimer.boundAfter(Timer.Domain.EVENT_TIME, watermark));
     }
 
-    private TimerQueue agendaOf(Timer.Domain domain) {
-        return domain == Timer.Domain.EVENT_TIME ? eventTime : processingTime;
+    private boolean isTurnDue() {
+        return turns.earliestMillis() != Long.MAX_VALUE && turns.earliestMillis() <= order.dueLimitMillis();
+    }
+
+    private boolean mayHoldRecordsOf(KeyHandle key) {
+        return turns.earliestMillis() != Long.MAX_VALUE
+                && turns.mayHaveBefore(key, CellNames.endOfState(KeyedTimer.startOf(Line.TURNS)));
+    }
+
+    private TimerQueue agendaOf(Line line) {
+        return switch (line) {
+            case EVENT_TIME -> eventTime;
+            case PROCESSING_TIME -> processingTime;
+            case TURNS -> turns;
+        };
     }
 
     private boolean isPending(long watermark) {

@@ -70,11 +70,15 @@ final class KeyGroupTimers {
     /** Up to this time, the first timer that is not shown may be of any size. */
     private OptionalLong admittedMillis = OptionalLong.empty();
 
-    KeyGroupTimers(StateBackend backend, int grain, Timer.Domain domain) {
+    KeyGroupTimers(StateBackend backend, int grain, KeyedTimer.Line line) {
         this.backend = backend;
         this.key = KeyGroups.keyOf(grain);
-        this.horizon = KeyedTimer.boundBefore(domain);
+        this.horizon = KeyedTimer.boundBefore(line);
         this.end = CellNames.endOfState(horizon);
+    }
+
+    void assumeNone() {
+        horizon = end;
     }
 
     long earliestMillis() {

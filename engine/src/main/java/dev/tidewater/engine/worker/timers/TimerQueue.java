@@ -34,20 +34,28 @@ public final class TimerQueue {
     private int first;
 
     /** @param wake runs when timers that were not in memory have come */
-    public TimerQueue(StateBackend backend, Slice slice, Timer.Domain domain, TimeOfDay clock, Runnable wake) {
+    public TimerQueue(StateBackend backend, Slice slice, KeyedTimer.Line line, TimeOfDay clock, Runnable wake) {
         if (KeyGroups.nearestBound(slice.from()) != slice.from()
                 || KeyGroups.nearestBound(slice.until()) != slice.until()) {
             throw new IllegalStateException("a range with timers has the slice " + slice + ", which cuts a grain");
         }
         this.firstGrain = KeyGroups.of(slice.from());
         this.grains = IntStream.range(firstGrain, KeyGroups.of(slice.until()))
-                .mapToObj(grain -> new KeyGroupTimers(backend, grain, domain))
+                .mapToObj(grain -> new KeyGroupTimers(backend, grain, line))
                 .toArray(KeyGroupTimers[]::new);
         this.clock = clock;
         this.wake = wake;
         this.earliestMillis = new long[grains.length];
         this.unshownMillis = new long[grains.length];
         IntStream.range(0, grains.length).forEach(this::reorder);
+    }
+
+    /** Spares a new queue its loads, if the range is known to have no such timers. */
+    public void assumeNone() {
+        for (int index = 0; index < grains.length; index++) {
+            grains[index].assumeNone();
+            reorder(index);
+        }
     }
 
     /** No timer is before this time. It may be far too early, until {@link #firstDue} has looked. */

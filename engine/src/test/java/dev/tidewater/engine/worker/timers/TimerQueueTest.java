@@ -105,7 +105,7 @@ class TimerQueueTest {
                 (_, hash, _, then) -> then.accept(List.of(pageOfGroup.apply(KeyGroups.of(hash)))));
         RangeCache cache = new RangeCache(
                 new CacheBudget(1 << 20), (query, _, _, then) -> loads.add(() -> then.accept(answer(old, query))));
-        TimerQueue queue = new TimerQueue(cache, Slice.ALL, Timer.Domain.EVENT_TIME, () -> 0, () -> {});
+        TimerQueue queue = new TimerQueue(cache, Slice.ALL, KeyedTimer.Line.EVENT_TIME, () -> 0, () -> {});
         assertThat(queue.firstDue(0)).isEmpty();
         while (!loads.isEmpty()) {
             answerLoads();
