@@ -204,7 +204,8 @@ final class PartitionTurns implements ReadListener {
         switch (first) {
             case Read read -> {
                 if (isNew || !WindowCuts.isExact(window)) {
-                    take(read, cuts.turnOf(window, windowNanos, read.records, read.next));
+                    boolean isPassed = read.offset() < queue.position();
+                    take(read, cuts.turnOf(window, windowNanos, read.records, read.next, isPassed));
                 }
                 foundUntil = read.offset() + 1;
                 if (++read.next == read.until) {

@@ -105,14 +105,20 @@ final class StampRule {
                 joins.stamperOf(records, index, progress)));
     }
 
-    /** The time of a record of the job's input that lies in a gap. It is the later one if that is in doubt. */
-    LookupTime timeInGap(Records records, int index, RecordWindow window) {
+    /**
+     * The time of a record of the job's input that lies in a gap.
+     *
+     * @param isPassed whether it is another range's, and lies before the position. What is known of the unread input is then not true of it
+     */
+    LookupTime timeInGap(Records records, int index, RecordWindow window, boolean isPassed) {
+        Stamper usual = records.areStampedByBroker() ? Stamper.BROKER : Stamper.SENDER;
+        long sentAfterMillis = isPassed ? inheritedSentAfterMillis : sentAfterMillis();
         ProgressClock shared = joins.clock();
         SourceTime source = allowingForClocks(new SourceTime(
                 records.timestamps()[index],
-                Math.max(sentAfterMillis(), shared.timeOfDayAt(window.afterMillis(), clock)),
+                Math.max(sentAfterMillis, shared.timeOfDayAt(window.afterMillis(), clock)),
                 shared.timeOfDayAt(window.byMillis(), clock),
-                joins.stamperOf(records, index, progress)));
+                isPassed ? usual : joins.stamperOf(records, index, progress)));
         return LookupTime.of(source, tables.sinceMillis(), false, false, clock.highestMillis());
     }
 

@@ -82,11 +82,12 @@ final class WindowCuts {
         return cut == null ? null : new RecordWindow(nowMillis, nowMillis, false, cut, cut);
     }
 
-    Turn turnOf(RecordWindow window, long knownNanos, Records records, int index) {
+    /** @param isPassed see {@link StampRule#timeInGap} */
+    Turn turnOf(RecordWindow window, long knownNanos, Records records, int index, boolean isPassed) {
         if (isExact(window)) {
             return exactTurnOf(window);
         }
-        LookupTime time = stamps.timeInGap(records, index, window);
+        LookupTime time = stamps.timeInGap(records, index, window, isPassed);
         if (time.isLatest()) {
             return new Turn(window.byMillis(), TableCut.NONE, Optional.of(window.cut()));
         }
