@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
@@ -305,6 +306,7 @@ public sealed interface Message {
      * @param sinceFenceMillis how long ago, at least, an earlier owner of its keys was fenced, if one may have been
      * @param pendingOutputs all that may be unpublished for its keys
      * @param ancestors this epoch and those before it, if it knows which keys it has changed; otherwise none
+     * @param detailedPast as the closing's, but it also says which cuts of the broadcast tables each of the latest keys has seen
      */
     @Case(10)
     record Handover(
@@ -312,7 +314,8 @@ public sealed interface Message {
             @Field(2) Checkpoint closing,
             @Field(60) Optional<Long> sinceFenceMillis,
             @Field(260) List<PendingOutputs> pendingOutputs,
-            @Field(320) List<Ancestor> ancestors)
+            @Field(320) List<Ancestor> ancestors,
+            @Field(920) Optional<BroadcastPast> detailedPast)
             implements Notice {}
 
     /** An earlier owner to the heirs in its assignment, while no controller passes this on: only these outputs are still pending. */

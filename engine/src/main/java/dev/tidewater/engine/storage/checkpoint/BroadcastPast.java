@@ -51,7 +51,11 @@ public record BroadcastPast(
             @Field(1) TurnFloors reached,
             @Field(2) List<TurnStep> steps,
             @Field(3) boolean mayHoldRecords,
-            @Field(4) long aheadMillis) {}
+            @Field(4) long aheadMillis) {
+        public Turns withReached(TurnFloors floors) {
+            return new Turns(floors, steps, mayHoldRecords, aheadMillis);
+        }
+    }
 
     public record Lead(@Field(1) Slice slice, @Field(2) long reachedMillis) {}
 
@@ -170,7 +174,7 @@ public record BroadcastPast(
         return with(
                 List.of(),
                 seen.map(floors -> new TurnFloors(floors.ofAll(), List.of())),
-                turns.map(it -> new Turns(it.reached.forAnyKey(), it.steps, it.mayHoldRecords, it.aheadMillis)));
+                turns.map(it -> it.withReached(it.reached.forAnyKey())));
     }
 
     private BroadcastPast with(List<Lead> ahead, Optional<TurnFloors> cutsSeen, Optional<Turns> ofCalls) {

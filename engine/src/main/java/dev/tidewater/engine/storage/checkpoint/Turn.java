@@ -35,6 +35,11 @@ public record Turn(
         return millis == dueMillis ? this : new Turn(millis, cut, upTo);
     }
 
+    /** With a cut that is no earlier than another, in the tables that it has. */
+    public Turn seeingAtLeast(TableCut least) {
+        return cut.includes(least) ? this : new Turn(dueMillis, cut.laterOf(least).onlyTablesOf(cut), upTo);
+    }
+
     /** The first turn that comes before neither. It is this very one if the other adds nothing. */
     public Turn raisedTo(Turn other) {
         if (other.dueMillis <= dueMillis && upTo.isEmpty() && !other.seesMoreThan(this)) {

@@ -11,12 +11,37 @@ import java.util.stream.Stream;
  * @param leads the keys that have come further than the others, as those of one part of a joined range may have
  */
 public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
-    public record Lead(@Field(1) Slice slice, @Field(2) Turn turn) {}
+    public static final TurnFloors NONE = new TurnFloors(Turn.NONE, List.of());
+
+    /**
+     * Calls of one range whose cuts rise together, though they may be far from those of its other calls.
+     *
+     * @param partition the one that their records are in, as Kafka numbers it
+     * @param partitions their keys belong there while the topic has this many
+     */
+    public record Track(@Field(1) int partition, @Field(2) int partitions) {
+        /** Those that may come anywhere among the others, such as timers. */
+        public static final Track ANY = new Track(0, 0);
+
+        /** Those of the events that a join has held. */
+        public static final Track JOINED = new Track(1, 0);
+    }
+
+    /** @param hashes if there are any, it is only for these keys of the slice. Checkpoints have no room for that */
+    public record Lead(
+            @Field(1) Slice slice,
+            @Field(2) Turn turn,
+            @Field(3) Track track,
+            @Field(4) List<Integer> hashes) {
+        public Lead(Slice slice, Turn turn, Track track) {
+            this(slice, turn, track, List.of());
+        }
+    }
 
     /** The same floors for a part of a wider range. */
     record Part(Slice slice, TurnFloors floors) {
         private Stream<Lead> leads() {
-            return Stream.concat(Stream.of(new Lead(slice, floors.ofAll)), floors.leads.stream());
+            return Stream.concat(Stream.of(new Lead(slice, floors.ofAll, Track.ANY)), floors.leads.stream());
         }
     }
 
@@ -25,14 +50,15 @@ public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
         Turn lowest = parts.stream()
                 .map(part -> part.floors.ofAll)
                 .reduce((one, other) -> new Turn(
-                        Math.min(one.dueMillis(), other.dueMillis()), one.cut().earlierOf(other.cut())))
+                        Math.min(one.dueMillis(), other.dueMillis()),
+                        one.cut().earlierOf(other.cut()).onlyTablesOf(one.cut()).onlyTablesOf(other.cut())))
                 .orElseThrow();
         return new TurnFloors(
                 lowest,
                 parts.stream()
                         .flatMap(Part::leads)
                         .filter(lead -> lead.slice.overlaps(bounds)
-                                && !lowest.raisedTo(lead.turn).equals(lowest))
+                                && (lead.track.equals(Track.JOINED) || !lowest.raisedTo(lead.turn).equals(lowest)))
                         .distinct()
                         .toList());
     }
@@ -44,7 +70,7 @@ public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
                 leads.stream()
                         .map(Lead::turn)
                         .reduce(Turn::raisedTo)
-                        .map(furthest -> new Lead(Slice.ALL, furthest))
+                        .map(furthest -> new Lead(Slice.ALL, furthest, Track.ANY))
                         .stream()
                         .toList());
     }

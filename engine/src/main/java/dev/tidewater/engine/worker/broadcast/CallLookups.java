@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.WaitingRecords;
@@ -42,6 +43,10 @@ public final class CallLookups {
     private Turn turn = Turn.NONE;
     private Watermark watermark = Watermark.NONE;
     private Role role = Role.IN_TURN;
+    private Track track = Track.ANY;
+
+    /** Null unless a join has held the call's event. */
+    private @Nullable Turn fixedForJoin;
 
     /** Null until the call looks at a table. */
     private @Nullable TableView shown;
@@ -65,6 +70,8 @@ public final class CallLookups {
     public void beginAt(Watermark ofCall) {
         watermark = ofCall;
         role = Role.IN_TURN;
+        track = Track.ANY;
+        fixedForJoin = null;
     }
 
     /** Lets go of the records that the watermark keeps. */
@@ -93,7 +100,7 @@ public final class CallLookups {
     public void beginTurn(SourceTime ofRecord, Optional<Turn> own) {
         if (range != null) {
             role = Role.RELEASES;
-            turn = range.turns().notBeforeItsKey(hash, own.orElse(Turn.NONE));
+            turn = range.turns().notBeforeItsKey(hash, track, own.orElse(Turn.NONE));
             begin(range, hash, range.stamps().fromEnvelope(ofRecord));
         }
     }
@@ -102,7 +109,8 @@ public final class CallLookups {
     public void beginEvent(int keyHash, int fromPartition, Records records, int index) {
         if (range != null) {
             partition = fromPartition;
-            turn = range.turns().ofEvent(keyHash, partition, records, index);
+            track = range.trackOf(partition, records, index);
+            turn = range.turns().notBeforeItsKey(keyHash, track, range.turns().ofRecord(partition, records, index));
             begin(range, keyHash, range.stamps().sourceOf(records, index));
         }
     }
@@ -119,6 +127,7 @@ public final class CallLookups {
         if (range != null) {
             role = Role.JOINS;
             turn = itsTurn.orElse(Turn.NONE);
+            track = range.hasEveryTableIn(turn) ? Track.JOINED : Track.ANY;
             begin(range, hash, range.stamps().fromEnvelope(ofEvent));
         }
     }
@@ -134,7 +143,7 @@ public final class CallLookups {
             throw BroadcastCopies.refuseUnnamed(table, stage, onRefusal);
         }
         if (shown == null) {
-            shown = showsLatest ? range.latest() : range.viewOf(hash, turn, time);
+            shown = showsLatest ? range.latest() : range.viewOf(hash, track, turn, time);
         }
         return range.rows(table, shown, onRefusal);
     }
@@ -149,9 +158,13 @@ public final class CallLookups {
         return source;
     }
 
-    /** Empty unless the job gives turns, and its stage has a lookup or leads to one. */
-    public Optional<Turn> turn() {
-        return range != null && range.givesTurns() ? Optional.of(turn) : Optional.empty();
+    /** What a join is to store with the call's event, if it holds that. It is empty unless the job gives turns, and lookups follow. */
+    public Optional<Turn> turnToHold() {
+        if (range == null || !range.givesTurns()) {
+            return Optional.empty();
+        }
+        fixedForJoin = range.fixedForJoin(hash, turn);
+        return Optional.of(fixedForJoin);
     }
 
     /** Adds the call's turn to a record that it sends towards a later stage's lookups. */
@@ -177,16 +190,19 @@ public final class CallLookups {
             return;
         }
         switch (role) {
-            case IN_TURN -> range.turns().onTaken(hash, turn, watermark);
+            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark);
             case HOLDS -> range.turns().onHeld(turn, heldUntilMillis, watermark);
             case RELEASES -> {
-                range.turns().onTaken(hash, turn, watermark);
+                range.turns().onTaken(hash, track, turn, watermark);
                 range.stamps().onEvent(source, time);
             }
             case JOINS -> {}
         }
+        if (fixedForJoin != null) {
+            range.onHeldByJoin(hash, fixedForJoin);
+        }
         if (shown != null) {
-            range.onSeen(hash, shown);
+            range.onSeen(hash, role == Role.JOINS ? Track.JOINED : track, turn, shown);
         }
         if (shown != null || hasPassedItsTimeOn) {
             range.stamps().onTimeUsed(source);

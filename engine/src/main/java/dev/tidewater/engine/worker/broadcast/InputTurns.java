@@ -17,19 +17,17 @@ final class InputTurns implements TurnSource {
     private final ConfirmedEnds ends;
     private final WindowCuts cuts;
 
-    /** @param dueMillis no turn is due before this, since an earlier owner may have given that */
     InputTurns(
             List<InputQueue> queues,
             ConfirmedEnds ends,
             WindowCuts cuts,
             TurnSteps steps,
-            long dueMillis,
             BooleanSupplier areGiven) {
         this.cuts = cuts;
         this.ends = ends;
         this.sources = queues.stream()
                 .map(queue -> {
-                    PartitionTurns turns = new PartitionTurns(queue, ends.windows(), cuts, steps, dueMillis, areGiven);
+                    PartitionTurns turns = new PartitionTurns(queue, ends.windows(), cuts, steps, areGiven);
                     queue.listenWith(turns);
                     return turns;
                 })
@@ -71,12 +69,7 @@ final class InputTurns implements TurnSource {
             }
             dueMillis = Math.min(dueMillis, sources.get(i).dueMillis());
         }
-        return Math.max(dueMillis, ends.deliveredMillis());
-    }
-
-    /** Whether the turns of its records rise in the order in which it processes them. */
-    boolean hasOneSource() {
-        return sources.size() == 1;
+        return ends.deliveredMillisIfPast(dueMillis);
     }
 
     long aheadMillis() {

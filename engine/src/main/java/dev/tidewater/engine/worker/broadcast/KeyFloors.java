@@ -6,6 +6,7 @@ import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -28,21 +29,6 @@ final class KeyFloors<T> {
         this.highest = ofAll;
     }
 
-    static KeyFloors<Turn> of(TurnFloors stored) {
-        KeyFloors<Turn> floors = new KeyFloors<>(stored.ofAll(), Turn::raisedTo);
-        stored.leads().forEach(lead -> floors.raise(lead.slice(), lead.turn()));
-        return floors;
-    }
-
-    /** For a checkpoint, in which every key counts as having come as far as the furthest that has no lead. */
-    static TurnFloors toStore(KeyFloors<Turn> floors) {
-        return new TurnFloors(
-                floors.highest,
-                floors.leadsBeyond(floors.highest).stream()
-                        .map(lead -> new TurnFloors.Lead(lead.slice, lead.floor))
-                        .toList());
-    }
-
     T of(int hash) {
         T own = byHash.isEmpty() ? null : byHash.get(hash);
         T floor = own == null ? ofOthers : later.apply(own, ofOthers);
@@ -50,6 +36,18 @@ final class KeyFloors<T> {
             floor = leads.get(i).slice.contains(hash) ? later.apply(leads.get(i).floor, floor) : floor;
         }
         return floor;
+    }
+
+    /** Of the keys that have no floors of their own. */
+    T ofOthers() {
+        return ofOthers;
+    }
+
+    /** The others, by their floors, from those that were raised first. */
+    Map<T, List<Integer>> hashesByFloor() {
+        Map<T, List<Integer>> hashes = new LinkedHashMap<>();
+        byHash.forEach((hash, floor) -> hashes.computeIfAbsent(floor, _ -> new ArrayList<>()).add(hash));
+        return hashes;
     }
 
     /** Of all keys, apart from their leads. */

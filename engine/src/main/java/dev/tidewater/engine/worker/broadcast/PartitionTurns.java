@@ -80,7 +80,7 @@ final class PartitionTurns implements ReadListener {
     private final TreeMap<Long, Turn> turns = new TreeMap<>();
 
     /** The latest of all turns so far. At first it has no cut, so that the first record makes a step. */
-    private Turn running;
+    private Turn running = Turn.NONE;
 
     private long foundUntil = Long.MIN_VALUE;
     private int foreignBatches;
@@ -96,7 +96,6 @@ final class PartitionTurns implements ReadListener {
             RecordWindows windows,
             WindowCuts cuts,
             TurnSteps steps,
-            long dueMillis,
             BooleanSupplier areGiven) {
         this.queue = queue;
         this.partition = queue.range().partition();
@@ -104,7 +103,6 @@ final class PartitionTurns implements ReadListener {
         this.cuts = cuts;
         this.steps = steps;
         this.areGiven = areGiven;
-        this.running = new Turn(dueMillis, TableCut.NONE);
     }
 
     int partition() {

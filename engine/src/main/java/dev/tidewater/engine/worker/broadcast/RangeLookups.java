@@ -1,5 +1,13 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.PartitionIds;
+import dev.tidewater.engine.protocol.JobTopology;
+import java.util.function.Function;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Records;
@@ -42,6 +50,8 @@ public final class RangeLookups {
     private final int stageNumber;
     private final BroadcastCopies copies;
     private final Joins joins;
+    private final PartitionIds ids;
+    private final PartitionHistory history;
     private final RecordedTables tables;
     private final StampRule stamps;
     private final SeenCuts seen;
@@ -61,6 +71,7 @@ public final class RangeLookups {
             List<InputQueue> sources,
             @Nullable InputProgress progress,
             Checkpoint start,
+            JobTopology layout,
             long createdMillis) {
         this.shared = shared;
         this.stage = stage;
@@ -74,20 +85,25 @@ public final class RangeLookups {
                 start.broadcastPast().filter(BroadcastPast::hasBegun),
                 createdMillis);
         this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
-        this.seen = new SeenCuts(tables, stamps, lastPast);
+        this.ids = layout.ids();
+        this.history = layout.historyOf(start.epoch(), start.range());
+        Function<Optional<TurnFloors>, TrackFloors> floors = stored -> new TrackFloors(
+                stored.orElse(TurnFloors.NONE), start.range().slice(), history.partitions(), stage.tableLookup() != null);
+        this.seen = new SeenCuts(tables, stamps, floors.apply(lastPast.seen()), lastPast);
+        TrackFloors reached = floors.apply(lastPast.turns().map(BroadcastPast.Turns::reached));
         BroadcastPast inherited = lastPast;
         this.turns = new RangeTurns(
                 shared,
                 stageNumber,
                 start,
                 progress,
-                (steps, reached) -> progress instanceof ConfirmedEnds ends
+                reached,
+                steps -> progress instanceof ConfirmedEnds ends
                         ? new InputTurns(
                                 sources,
                                 ends,
                                 new WindowCuts(shared, stage, stamps, inherited),
                                 steps,
-                                reached.highest().dueMillis(),
                                 shared::givesTurns)
                         : new SentTurns(
                                 shared,
@@ -117,7 +133,15 @@ public final class RangeLookups {
             seen.refresh();
         }
         lastPast = byStamps.orElse(lastPast);
-        return Optional.of(lastPast.with(seen.toStore(), Optional.of(turns.toStore())));
+        return Optional.of(lastPast.with(seen.toStore(false), Optional.of(turns.toStore())));
+    }
+
+    /** Adds what each of the latest keys has seen to the past with which the range has closed, unless its calls come in order anyway. */
+    public Optional<BroadcastPast> inDetail(BroadcastPast closing) {
+        return Optional.of(closing)
+                .filter(_ -> !stage.isInternal())
+                .flatMap(BroadcastPast::turns)
+                .map(stored -> closing.with(seen.toStore(true), Optional.of(stored.withReached(turns.reachedInDetail()))));
     }
 
     /** What a dry call of a record sees. Null if it must stop at a table. */
@@ -142,9 +166,43 @@ public final class RangeLookups {
         return stamps;
     }
 
+    /** A record of a grown input has its partition's, unless its sender has yet to learn of the growth. */
+    Track trackOf(int partition, Records records, int index) {
+        if (!history.hasGrown()) {
+            return Track.ANY;
+        }
+        int place = ids.indexOf(partition);
+        boolean isWhereItBelongs = stage.partitioner() == Partitioner.NONE
+                || Keys.partition(
+                                stage.partitioner(),
+                                records.data(),
+                                records.keyStarts()[index],
+                                records.keyLengths()[index],
+                                history.partitions())
+                        == place;
+        return isWhereItBelongs ? new Track(place, history.partitions()) : Track.ANY;
+    }
+
+    /** For an event that a join is about to hold. It keeps its place among its key's calls, and is given the key's floor at once. */
+    Turn fixedForJoin(int hash, Turn turn) {
+        return goesByCuts() && !tables.copies().isEmpty() ? turn.seeingAtLeast(seen.of(hash, Track.ANY)) : turn;
+    }
+
+    /** If not, it cannot have been given a floor for each. */
+    boolean hasEveryTableIn(Turn turn) {
+        return goesByCuts() && namesEveryTable(turn.cut());
+    }
+
+    /** Says that a call has taken effect in which a join has held such an event. */
+    void onHeldByJoin(int hash, Turn fixed) {
+        if (goesByCuts() && !tables.copies().isEmpty()) {
+            seen.raise(hash, Track.ANY, fixed.cut());
+        }
+    }
+
     /** @param time what the {@link StampRule} makes of the call */
-    TableView viewOf(int hash, Turn turn, LookupTime time) {
-        return goesByCuts() ? cutOf(turn, time, seen.of(hash)) : new TableView.ByStamps(stamps.forKey(time, hash));
+    TableView viewOf(int hash, Track track, Turn turn, LookupTime time) {
+        return goesByCuts() ? cutOf(turn, time, seen.of(hash, track)) : new TableView.ByStamps(stamps.forKey(time, hash));
     }
 
     <K, V> BroadcastTable.Rows<K, V> rows(
@@ -180,7 +238,7 @@ public final class RangeLookups {
     }
 
     /** Says that a call has taken effect which looked at the tables. Both kinds of floor rise, since an operator may switch between them. */
-    void onSeen(int hash, TableView view) {
+    void onSeen(int hash, Track track, Turn turn, TableView view) {
         switch (view) {
             case TableView.ByStamps(LookupTime time) -> {
                 stamps.onSeen(hash, time);
@@ -195,7 +253,9 @@ public final class RangeLookups {
                             ? copy.latestCut().orElse(whole)
                             : whole;
                 }
-                seen.raise(hash, whole);
+                if (!track.equals(Track.JOINED) || !turn.cut().includes(whole)) {
+                    seen.raise(hash, track, whole);
+                }
                 stamps.onSeen(hash, cut.tables().isEmpty() ? time : LookupTime.at(millis, false));
             }
         }

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import java.util.function.Function;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.port.Records;
@@ -41,7 +43,7 @@ public final class RangeTurns {
     private final TurnSteps steps = new TurnSteps();
 
     /** The turns of the calls that have taken effect. */
-    private final KeyFloors<Turn> reached;
+    private final TrackFloors reached;
 
     private final TurnSource source;
 
@@ -63,17 +65,17 @@ public final class RangeTurns {
             int stage,
             Checkpoint start,
             @Nullable InputProgress progress,
-            BiFunction<TurnSteps, KeyFloors<Turn>, TurnSource> newSource) {
+            TrackFloors reached,
+            Function<TurnSteps, TurnSource> newSource) {
         Optional<BroadcastPast.Turns> stored = start.broadcastPast().flatMap(BroadcastPast::turns);
         this.shared = shared;
         this.hasEventTime = shared.joins().hasEventTime(stage);
-        this.reached =
-                KeyFloors.of(stored.map(BroadcastPast.Turns::reached).orElse(new TurnFloors(Turn.NONE, List.of())));
+        this.reached = reached;
         this.shownWatermark = start.watermark();
         stored.ifPresent(turns -> turns.steps().forEach(steps::add));
         shared.order().clock().observeStored(reached.highest().raisedTo(steps.last()).dueMillis());
         shared.joins().receiversOfTurns(stage).forEach(next -> delivered.put(next, WatermarkRule.NONE));
-        this.source = newSource.apply(steps, reached);
+        this.source = newSource.apply(steps);
         this.sent = source instanceof SentTurns turns ? turns : null;
         this.behindJoin = progress instanceof JoinInput join ? join.newDelay()::delay : millis -> millis;
         if (sent != null && progress instanceof JoinInput join) {
@@ -177,26 +179,22 @@ public final class RangeTurns {
         delivered.merge(stage, mark, Math::max);
     }
 
-    Turn ofEvent(int hash, int partition, Records records, int index) {
-        return notBeforeItsKey(hash, source.turnOf(partition, records, index));
-    }
-
     /** As the range was given it, or has found it. */
     Turn ofRecord(int partition, Records records, int index) {
         return source.turnOf(partition, records, index);
     }
 
     /** A later stage would otherwise let it pass the key's earlier records. */
-    Turn notBeforeItsKey(int hash, Turn own) {
-        return own.dueAt(Math.max(own.dueMillis(), reached.of(hash).dueMillis()));
+    Turn notBeforeItsKey(int hash, Track track, Turn own) {
+        return own.dueAt(Math.max(own.dueMillis(), reached.of(hash, track).dueMillis()));
     }
 
     Turn ofTimer(int hash, Timer timer) {
-        Turn floor = reached.of(hash);
+        Turn floor = reached.of(hash, Track.ANY);
         Optional<Turn> step = timer.domain() == Timer.Domain.EVENT_TIME
                 ? steps.turnFor(SkippedTimer.originalOf(timer).atMillis())
                 : Optional.empty();
-        return step.map(needed -> floor.followedBy(notBeforeItsKey(hash, needed)))
+        return step.map(needed -> floor.followedBy(notBeforeItsKey(hash, Track.ANY, needed)))
                 .orElseGet(() -> new Turn(floor.dueMillis(), TableCut.NONE));
     }
 
@@ -216,10 +214,10 @@ public final class RangeTurns {
     }
 
     /** Says that a call has taken effect. A later stage may hold what it has sent, and its watermark must then wait too. */
-    void onTaken(int hash, Turn turn, Watermark watermark) {
+    void onTaken(int hash, Track track, Turn turn, Watermark watermark) {
         boolean isNew = turn.seesMoreThan(reached.highest());
-        if (source instanceof InputTurns input && !input.hasOneSource()) {
-            reached.raise(hash, turn);
+        if (sent == null) {
+            reached.raise(hash, track, turn);
         } else {
             reached.raiseAll(turn);
         }
@@ -244,10 +242,14 @@ public final class RangeTurns {
         return lastBytes;
     }
 
+    TurnFloors reachedInDetail() {
+        return reached.toStore(true);
+    }
+
     BroadcastPast.Turns toStore() {
         Stream<TurnStep> unknown = source instanceof InputTurns input ? input.stepsForUnknown() : Stream.empty();
         return new BroadcastPast.Turns(
-                KeyFloors.toStore(reached),
+                reached.toStore(false),
                 Stream.concat(steps.atMost(MAX_STORED_STEPS).stream(), unknown).toList(),
                 holdsRecords(),
                 source instanceof InputTurns input ? input.aheadMillis() : 0);

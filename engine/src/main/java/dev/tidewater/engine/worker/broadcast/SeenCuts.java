@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
@@ -13,28 +14,28 @@ final class SeenCuts {
     private final StampRule stamps;
 
     /** Of these turns only the cuts matter. */
-    private final KeyFloors<Turn> floors;
+    private final TrackFloors floors;
 
     /** Whether calls have gone by timestamps, so that only the {@link StampRule} knows what they saw. */
     private boolean isOutdated;
 
     private long sinceMillis;
 
-    SeenCuts(RecordedTables tables, StampRule stamps, BroadcastPast past) {
+    SeenCuts(RecordedTables tables, StampRule stamps, TrackFloors floors, BroadcastPast past) {
         this.tables = tables;
         this.stamps = stamps;
-        this.floors = KeyFloors.of(past.seen().orElse(new TurnFloors(Turn.NONE, List.of())));
+        this.floors = floors;
         this.isOutdated = past.seen().isEmpty();
         this.sinceMillis = past.sinceMillis();
     }
 
-    TableCut of(int hash) {
+    TableCut of(int hash, Track track) {
         refresh();
-        return floors.of(hash).cut();
+        return floors.of(hash, track).cut();
     }
 
-    void raise(int hash, TableCut cut) {
-        floors.raise(hash, floorOf(cut));
+    void raise(int hash, Track track, TableCut cut) {
+        floors.raise(hash, track, floorOf(cut));
     }
 
     void onCallByStamps() {
@@ -42,8 +43,8 @@ final class SeenCuts {
     }
 
     /** Empty while the times of the {@link StampRule} say more. */
-    Optional<TurnFloors> toStore() {
-        return isOutdated ? Optional.empty() : Optional.of(KeyFloors.toStore(floors));
+    Optional<TurnFloors> toStore(boolean inDetail) {
+        return isOutdated ? Optional.empty() : Optional.of(floors.toStore(inDetail));
     }
 
     void refresh() {
@@ -54,7 +55,9 @@ final class SeenCuts {
         if (sinceMillis != tables.sinceMillis()) {
             // A table has been added, filled again or mended. The events that have waited for that see it done.
             sinceMillis = tables.sinceMillis();
-            floors.raiseAll(floorOf(tables.cutAt(sinceMillis)));
+            Turn done = floorOf(tables.cutAt(sinceMillis));
+            floors.raiseAll(done);
+            floors.raiseJoined(done);
         }
     }
 

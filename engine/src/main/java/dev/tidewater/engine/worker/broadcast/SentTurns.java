@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -41,7 +42,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
     private final List<TableCopy<?, ?>> copies;
     private final SenderProgress senders;
     private final TurnSteps steps;
-    private final KeyFloors<Turn> reached;
+    private final TrackFloors reached;
 
     /** A range that cuts a key group can have no timers, and so holds nothing. The leader replaces it. */
     private final boolean hasWholeKeyGroups;
@@ -76,7 +77,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
             InputQueue input,
             List<TableCopy<?, ?>> copies,
             TurnSteps steps,
-            KeyFloors<Turn> reached,
+            TrackFloors reached,
             boolean hasInheritedRecords) {
         this.shared = shared;
         this.stage = stage;
@@ -192,7 +193,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
         }
         Optional<Long> barrier = holdsRecords() ? waiting.barrierMillis() : Optional.empty();
         long dueMillis = Math.max(own.get().dueMillis(), barrier.orElse(0L));
-        boolean isEarly = dueMillis > dueLimitMillis() && own.get().seesMoreThan(reached.of(hash));
+        boolean isEarly = dueMillis > dueLimitMillis() && own.get().seesMoreThan(reached.of(hash, Track.ANY));
         return isEarly || firstDueMillis.getAsLong() <= dueMillis ? Optional.of(dueMillis) : Optional.empty();
     }
 

@@ -204,7 +204,7 @@ final class StampRule {
     }
 
     /** Has some floors of cuts take over what its keys have seen. */
-    void passFloorsTo(KeyFloors<Turn> floors, Function<Long, Turn> translate) {
+    void passFloorsTo(TrackFloors floors, Function<Long, Turn> translate) {
         floors.raiseBy(seen, translate);
         floors.raiseBy(seenInBackfill, translate);
     }

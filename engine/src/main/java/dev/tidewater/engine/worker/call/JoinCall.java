@@ -54,7 +54,7 @@ final class JoinCall<K, V> {
             return true;
         }
         if (range instanceof JoinInput input) {
-            join.onRecord(input, key, hash, value, lookups.turn(), records, index);
+            join.onRecord(input, key, hash, value, lookups::turnToHold, records, index);
             return true;
         }
         return false;
@@ -70,7 +70,7 @@ final class JoinCall<K, V> {
     void resume(JoinTimer timer, K key, int hash, HeldEvent event) throws Exception {
         if (timer.kind() == JoinTimer.Kind.TURN) {
             lookups.beginTurn(event.source(), event.turn());
-            join.onTurn(input(), key, hash, lookups.turn(), event);
+            join.onTurn(input(), key, hash, lookups::turnToHold, event);
         } else {
             lookups.beginHeld(event.source(), event.turn());
             join.join(input(), key, event);

@@ -157,7 +157,7 @@ public final class Stages {
 
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
     public @Nullable RangeLookups newLookups(
-            Checkpoint start, List<InputQueue> sources, @Nullable InputProgress progress) {
+            Checkpoint start, JobTopology present, List<InputQueue> sources, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
         boolean isNew = !layout.hasChangedGraph() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)
@@ -167,8 +167,7 @@ public final class Stages {
                         number,
                         sources,
                         progress,
-                        start,
-                        isNew ? layout.createdMillis() : 0)
+                        start, present, isNew ? layout.createdMillis() : 0)
                 : null;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.function.Supplier;
 import java.nio.ByteBuffer;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
@@ -37,7 +38,7 @@ public final class AlignedJoin<K, V> {
     private static final long REST_MILLIS = SourceTime.LONGEST_DELIVERY.toMillis() + FIRST_SWEEP_MILLIS;
 
     /** A record as it was in the join's topic. */
-    private record Arrival(SourceTime source, Optional<Turn> turn, long offset, ByteBuffer value) {}
+    private record Arrival(SourceTime source, Supplier<Optional<Turn>> turn, long offset, ByteBuffer value) {}
 
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
@@ -51,9 +52,9 @@ public final class AlignedJoin<K, V> {
 
     /**
      * @param value the record's, decoded
-     * @param turn for the lookups in broadcast tables that follow
+     * @param turn for the lookups in broadcast tables that follow. It is asked for only if the record is held
      */
-    public void onRecord(JoinInput input, K key, int hash, V value, Optional<Turn> turn, Records records, int index)
+    public void onRecord(JoinInput input, K key, int hash, V value, Supplier<Optional<Turn>> turn, Records records, int index)
             throws Exception {
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
@@ -62,7 +63,7 @@ public final class AlignedJoin<K, V> {
     }
 
     /** For a record that has waited for its turn, and only now arrives. */
-    public void onTurn(@Nullable JoinInput input, K key, int hash, Optional<Turn> turn, HeldEvent record) throws Exception {
+    public void onTurn(@Nullable JoinInput input, K key, int hash, Supplier<Optional<Turn>> turn, HeldEvent record) throws Exception {
         V value = decode(record.value());
         if (input == null) {
             stage.function().process(key, value, context);
@@ -89,7 +90,7 @@ public final class AlignedJoin<K, V> {
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
         } else {
-            hold(input, source, arrival.turn(), offset, Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()), summary);
+            hold(input, source, arrival.turn().get(), offset, Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()), summary);
         }
     }
 

@@ -116,6 +116,11 @@ public final class ConfirmedEnds implements InputProgress {
         return Math.min(reachedMillis(), wantedMillis);
     }
 
+    /** The same, given that the range has come to a time in every partition that it reads. The topic may have had others by then. */
+    public long deliveredMillisIfPast(long millis) {
+        return Math.min(Math.max(reachedMillis(), millis), wantedMillis);
+    }
+
     Stamper stamperOf(Records records, int index) {
         if (records.areStampedByBroker()) {
             return Stamper.BROKER;

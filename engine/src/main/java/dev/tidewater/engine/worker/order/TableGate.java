@@ -32,6 +32,7 @@ public final class TableGate implements Gate {
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
     private final @Nullable RecordWindows windows;
+    private final @Nullable RangeLookups lookups;
     private final @Nullable RangeTurns turns;
     private final BroadcastRecorder recorder;
     private boolean isStopped;
@@ -52,6 +53,7 @@ public final class TableGate implements Gate {
         this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
         this.broadcasts = broadcasts;
         this.windows = progress instanceof ConfirmedEnds ends ? ends.windows() : null;
+        this.lookups = lookups;
         this.turns = lookups == null ? null : lookups.turns();
         this.recorder = new BroadcastRecorder(lookups);
     }
@@ -162,6 +164,11 @@ public final class TableGate implements Gate {
 
     public Optional<BroadcastPast> sealBroadcastPast() {
         return recorder.seal(loop.nanos());
+    }
+
+    /** See {@link RangeLookups#inDetail}. */
+    public Optional<BroadcastPast> inDetail(BroadcastPast closing) {
+        return lookups == null ? Optional.empty() : lookups.inDetail(closing);
     }
 
     public Optional<EndConfirmation> confirmation() {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import java.util.function.UnaryOperator;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -59,7 +60,8 @@ public final class RangeTask implements Participant {
             Checkpoint closing,
             Optional<Long> fencedNanos,
             List<PendingOutputs> pendingOutputs,
-            List<Ancestor> ancestors) {}
+            List<Ancestor> ancestors,
+            Optional<BroadcastPast> detailedPast) {}
 
     private enum Phase {
         WAITING,
@@ -150,7 +152,8 @@ public final class RangeTask implements Participant {
                             .startOf(grant.epoch(), grant.range(), closings)
                             .withRequestMillis(0),
                     closings,
-                    handed);
+                    handed,
+                    detailedPastOf(closings, handovers));
         }
     }
 
@@ -246,6 +249,7 @@ public final class RangeTask implements Participant {
                 ancestors = processor().state().ancestry().handOn();
             }
         }
+        Optional<BroadcastPast> detailedPast = closing.broadcastPast().flatMap(processor().tables()::inDetail);
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
@@ -259,7 +263,8 @@ public final class RangeTask implements Participant {
                                         closing,
                                         taskContext.services().fences().sinceMillis(grant.range()),
                                         pending,
-                                        ancestors)));
+                                        ancestors,
+                                        detailedPast)));
     }
 
     /** The controller has no more use for it. */
@@ -403,7 +408,20 @@ public final class RangeTask implements Participant {
                 taskContext.services().fences().boundMillis(range()));
     }
 
-    private void begin(Checkpoint start, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed) {
+    /** Empty unless a handover says more than the closings do. */
+    private Optional<BroadcastPast> detailedPastOf(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
+        List<Checkpoint> detailed = closings.stream()
+                .map(closing -> Optional.ofNullable(handovers.get(closing.epoch()))
+                        .flatMap(Handed::detailedPast)
+                        .map(past -> closing.withBroadcastPast(Optional.of(past)))
+                        .orElse(closing))
+                .toList();
+        return detailed.equals(closings)
+                ? Optional.empty()
+                : BroadcastPast.inherit(range().slice(), detailed);
+    }
+
+    private void begin(Checkpoint start, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed, Optional<BroadcastPast> detailedPast) {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
@@ -422,7 +440,7 @@ public final class RangeTask implements Participant {
                 .joins()
                 .newProgress(queues, start, taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
-        RangeLookups lookups = taskContext.stages().newLookups(start, queues, progress);
+        RangeLookups lookups = taskContext.stages().newLookups(start.withBroadcastPast(detailedPast.or(start::broadcastPast)), taskContext.inputs().layout(), queues, progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
                 taskContext.migration(),

@@ -37,12 +37,6 @@ public enum Trait {
     public Optional<String> openBug() {
         return Optional.ofNullable(
                 switch (this) {
-                    case LOOKUP_WITH_WRONG_CLOCKS -> "BV6a";
-                    case LOOKUP_WITH_HELD_RECORDS -> "KN4a";
-                    case LOOKUP_BEHIND_A_KEY_BY -> "KN4a";
-                    case LOOKUP_BY_A_TIMER -> "KN4b";
-                    case LOOKUP_IN_A_NEW_PARTITION -> "JX5";
-                    case LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE -> "TW7";
 
                     case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
                     case JOIN_WITH_HELD_CHANGES -> "KN1a";
