@@ -9,12 +9,14 @@ import java.util.List;
  * @param emptied those that must hold no records, since the new graph could not finish them
  * @param givenUp dropped ones whose held records an operator has agreed to lose
  * @param replaced dropped ones whose closing offsets a new stage goes by
+ * @param flushed those whose records must not be left waiting for their turns, since the new graph could not run them
  */
 public record ClosingNeeds(
         @Field(1) List<String> emptied,
         @Field(2) List<String> givenUp,
-        @Field(3) List<String> replaced) {
-    public static final ClosingNeeds NONE = new ClosingNeeds(List.of(), List.of(), List.of());
+        @Field(3) List<String> replaced,
+        @Field(920) List<String> flushed) {
+    public static final ClosingNeeds NONE = new ClosingNeeds(List.of(), List.of(), List.of(), List.of());
 
     /** Whether a drain without {@link Feature#CLOSING_CUTS} meets them. */
     public boolean areMetByAnyCut() {

@@ -103,6 +103,7 @@ public sealed interface Request {
      * @param timeoutMillis when the request, and the pause, lapse
      * @param stop what the worker must have been told before it answers
      * @param held empty if held records are cut like any state
+     * @param flushesTurns whether records that wait for their turns behind a stopped stage must first go on
      */
     @Case(8)
     record Cut(
@@ -111,10 +112,11 @@ public sealed interface Request {
             @Field(3) boolean pause,
             @Field(4) long timeoutMillis,
             @Field(70) Optional<Stop> stop,
-            @Field(100) Optional<HeldCheck> held)
+            @Field(100) Optional<HeldCheck> held,
+            @Field(value = 920, optional = true) boolean flushesTurns)
             implements Request {
         public Cut(long attempt, List<Reach> ranges, boolean pause, long timeoutMillis) {
-            this(attempt, ranges, pause, timeoutMillis, Optional.empty(), Optional.empty());
+            this(attempt, ranges, pause, timeoutMillis, Optional.empty(), Optional.empty(), false);
         }
     }
 

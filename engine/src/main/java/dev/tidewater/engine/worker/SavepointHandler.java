@@ -114,7 +114,7 @@ final class SavepointHandler {
         for (Waiting cut : List.copyOf(waiting)) {
             if (cut.request().stop().map(this::isToldOf).orElse(true)
                     && cut.request().ranges().stream().allMatch(this::isReached)
-                    && haveFlushed(cut.request())
+                    && (!cut.request().flushesTurns() || haveFlushed(cut.request()))
                     && isSettled(cut.request())) {
                 waiting.remove(cut);
                 take(cut.request(), cut.reply());
@@ -136,7 +136,7 @@ final class SavepointHandler {
                 .isPresent();
     }
 
-    /** Records that wait for their turns would wait for ever behind a stopped stage, and the next graph may have no place for them. */
+    /** Records that wait for their turns would wait for ever behind a stopped stage. */
     private boolean haveFlushed(Request.Cut request) {
         boolean have = true;
         for (Request.Reach reach : request.ranges()) {

@@ -88,7 +88,11 @@ final class DrainPlan {
         if (!running.isEmpty()) {
             visits.add(Visit.plain(chooseNext()));
         }
-        return new Step(stage, List.copyOf(visits));
+        return new Step(
+                stage,
+                visits.stream()
+                        .map(visit -> visit.flushingTurns(needs.flushed().contains(nameOf(visit.stage()))))
+                        .toList());
     }
 
     private int chooseNext() {

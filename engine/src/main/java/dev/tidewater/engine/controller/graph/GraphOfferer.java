@@ -204,7 +204,8 @@ public final class GraphOfferer {
                 diff.givenUp(orders.drops()),
                 job.stages().stream()
                         .flatMap(stage -> diff.replacements().predecessorOf(stage.name()).stream())
-                        .toList());
+                        .toList(),
+                diff.toBeFlushed());
     }
 
     private static Optional<String> misfitOf(Attempt it, JobTopology running) {

@@ -50,7 +50,15 @@ public final class Cut {
     private static final Logger LOG = LoggerFactory.getLogger(Cut.class);
 
     /** One stage's turn in a cut: it reads what was sent to it, commits, and publishes its outputs. */
-    public record Visit(int stage, Optional<HeldCheck> held) {
+    public record Visit(int stage, Optional<HeldCheck> held, boolean flushesTurns) {
+        public Visit(int stage, Optional<HeldCheck> held) {
+            this(stage, held, false);
+        }
+
+        public Visit flushingTurns(boolean flushes) {
+            return new Visit(stage, held, flushes);
+        }
+
         public static Visit plain(int stage) {
             return new Visit(stage, Optional.empty());
         }
@@ -195,7 +203,7 @@ public final class Cut {
                     }
                     context.ask(
                             owner,
-                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis(), stop, visit.held()),
+                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis(), stop, visit.held(), visit.flushesTurns()),
                             Response.Parts.class,
                             timeout,
                             result -> answer.accept(

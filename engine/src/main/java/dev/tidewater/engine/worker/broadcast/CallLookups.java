@@ -41,7 +41,10 @@ public final class CallLookups {
     private LookupTime time = LookupTime.TIMELESS;
 
     private Turn turn = Turn.NONE;
+
+    /** Nothing that the call emits is late by this. */
     private Watermark watermark = Watermark.NONE;
+
     private Role role = Role.IN_TURN;
     private Track track = Track.ANY;
 
@@ -118,6 +121,10 @@ public final class CallLookups {
     public void beginTimer(int keyHash, Timer timer) {
         if (range != null) {
             turn = range.turns().ofTimer(keyHash, timer);
+            if (timer.domain() == Timer.Domain.EVENT_TIME) {
+                // What it emits has its own time, which the range's watermark has passed, and its marks have not.
+                watermark = Watermark.of(Math.max(timer.atMillis(), Long.MIN_VALUE + 1) - 1);
+            }
             begin(range, keyHash, range.stamps().sourceOf(timer));
         }
     }

@@ -112,7 +112,8 @@ public final class RangeLookups {
                                 tables.copies(),
                                 steps,
                                 reached,
-                                inherited.mayHoldRecords()));
+                                new FirstCut(shared.order.cuts(), copies.onTheWayOf(stage), stamps),
+inherited.mayHoldRecords()));
     }
 
     boolean givesTurns() {

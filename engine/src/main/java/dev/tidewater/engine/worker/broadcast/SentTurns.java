@@ -34,8 +34,6 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
     /** An ordinary failover of a sender's worker takes less. */
     private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final long NO_POLL = 0;
-
     private final RangeLookups.Shared shared;
     private final int stage;
     private final InputQueue input;
@@ -43,6 +41,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
     private final SenderProgress senders;
     private final TurnSteps steps;
     private final TrackFloors reached;
+    private final FirstCut firstCut;
 
     /** A range that cuts a key group can have no timers, and so holds nothing. The leader replaces it. */
     private final boolean hasWholeKeyGroups;
@@ -55,9 +54,6 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
 
     private long lastStepNanos;
     private boolean isFlushing;
-
-    /** For the cut that a range begins with, if it has none. */
-    private long firstPoll = NO_POLL;
 
     private boolean hasFirstCut;
 
@@ -78,7 +74,9 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
             List<TableCopy<?, ?>> copies,
             TurnSteps steps,
             TrackFloors reached,
+            FirstCut firstCut,
             boolean hasInheritedRecords) {
+        this.firstCut = firstCut;
         this.shared = shared;
         this.stage = stage;
         this.input = input;
@@ -254,18 +252,15 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
         return hasWholeKeyGroups && shared.joins().takesTurns(stage);
     }
 
-    /** With no cut, its first records would all be new to it, and wait. It begins with the present one. Returns whether it has that. */
+    /** Returns whether the range has a cut to compare its records' with. */
     private boolean findFirstCut() {
-        if (hasFirstCut || !shared.givesTurns()) {
-            return true;
+        if (!hasFirstCut && shared.givesTurns()) {
+            firstCut.find().ifPresent(cut -> {
+                hasFirstCut = true;
+                reached.raiseAll(new Turn(Turn.NONE.dueMillis(), cut));
+            });
         }
-        firstPoll = firstPoll == NO_POLL ? shared.order().cuts().askSoon() : firstPoll;
-        TableCut cut = shared.order().cuts().cutOf(firstPoll);
-        if (cut != null) {
-            hasFirstCut = true;
-            reached.raiseAll(new Turn(Turn.NONE.dueMillis(), cut));
-        }
-        return hasFirstCut;
+        return hasFirstCut || !shared.givesTurns();
     }
 
     private long nanos() {

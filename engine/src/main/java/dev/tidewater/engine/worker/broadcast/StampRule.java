@@ -276,6 +276,11 @@ final class StampRule {
         return joins.unreadSinceMillis(progress).orElse(inheritedSentAfterMillis);
     }
 
+    /** The time of day that the range's calls have come to, or else that of its beginning. */
+    long reachedMillis() {
+        return Math.max(reachedMillis, tables.sinceMillis());
+    }
+
     boolean isReady() {
         return joins.timesLookups() && tables.refresh();
     }

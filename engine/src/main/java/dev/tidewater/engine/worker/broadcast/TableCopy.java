@@ -180,6 +180,11 @@ final class TableCopy<K, V> {
         return load != null && load.confirmedNanos != Long.MIN_VALUE;
     }
 
+    /** Whether it is likely to be shown soon. */
+    boolean isLoading() {
+        return !isShown() && problems().findAny().isEmpty();
+    }
+
     boolean hasTopicOf(BroadcastPast.Table recorded) {
         return recorded.topic().equals(table.topic());
     }

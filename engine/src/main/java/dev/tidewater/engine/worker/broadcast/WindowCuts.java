@@ -62,7 +62,7 @@ final class WindowCuts {
             for (TableCopy<?, ?> copy : all) {
                 boolean isGivenUp = copy.isShown()
                         ? nanos() - knownNanos > PATIENCE_NANOS
-                        : copy.problems().findAny().isPresent();
+                        : !copy.isLoading();
                 isReady &= copy.covers(window.cut(), knownNanos) || isGivenUp;
             }
         }
