@@ -28,7 +28,10 @@ public final class CallLookups {
         /** It only puts its record into the state, to wait for its turn. */
         HOLDS,
 
-        /** It runs a record that has waited for that. */
+        /** It applies a change of a join's table, which takes no turn. */
+        CHANGES_A_ROW,
+
+        /** It runs a record that has waited for its turn. */
         RELEASES,
 
         /** It runs an event that has had its turn, and has then waited for a join's table. */
@@ -58,6 +61,7 @@ public final class CallLookups {
     private int partition;
     private long heldUntilMillis;
     private boolean hasPassedItsTimeOn;
+    private boolean hasPassedItsTurnOn;
     private boolean showsLatest;
 
     public CallLookups(Stage<?, ?> stage) {
@@ -75,6 +79,7 @@ public final class CallLookups {
         role = Role.IN_TURN;
         track = Track.ANY;
         fixedForJoin = null;
+        hasPassedItsTurnOn = false;
     }
 
     /** Lets go of the records that the watermark keeps. */
@@ -97,6 +102,10 @@ public final class CallLookups {
             heldUntilMillis = due;
         });
         return dueMillis.isPresent();
+    }
+
+    public void onChangeOfARow() {
+        role = Role.CHANGES_A_ROW;
     }
 
     /** For a record whose turn has come. */
@@ -176,6 +185,7 @@ public final class CallLookups {
 
     /** Adds the call's turn to a record that it sends towards a later stage's lookups. */
     public byte[] withTurn(byte[] envelope) {
+        hasPassedItsTurnOn = true;
         return range != null && range.givesTurns()
                 ? Envelope.withTurn(envelope, range.turns().encode(turn))
                 : envelope;
@@ -187,7 +197,7 @@ public final class CallLookups {
     }
 
     public void onEventAccepted() {
-        if (range != null && role != Role.HOLDS) {
+        if (range != null && role == Role.IN_TURN) {
             range.stamps().onEvent(source, time);
         }
     }
@@ -197,13 +207,13 @@ public final class CallLookups {
             return;
         }
         switch (role) {
-            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark);
+            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark, hasPassedItsTurnOn);
             case HOLDS -> range.turns().onHeld(turn, heldUntilMillis, watermark);
             case RELEASES -> {
-                range.turns().onTaken(hash, track, turn, watermark);
+                range.turns().onTaken(hash, track, turn, watermark, hasPassedItsTurnOn);
                 range.stamps().onEvent(source, time);
             }
-            case JOINS -> {}
+            case JOINS, CHANGES_A_ROW -> {}
         }
         if (fixedForJoin != null) {
             range.onHeldByJoin(hash, fixedForJoin);

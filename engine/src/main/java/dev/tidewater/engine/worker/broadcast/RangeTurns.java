@@ -42,7 +42,7 @@ public final class RangeTurns {
     private final boolean hasEventTime;
     private final TurnSteps steps = new TurnSteps();
 
-    /** The turns of the calls that have taken effect. */
+    /** The turns of the calls that have taken effect. A range that reads one of the job's inputs needs only those that it has passed on. */
     private final TrackFloors reached;
 
     private final TurnSource source;
@@ -55,6 +55,11 @@ public final class RangeTurns {
 
     private final LongUnaryOperator behindJoin;
     private long shownWatermark;
+
+    /** Of the last call, and the highest that any call has seen. */
+    private Turn lastTurn;
+
+    private long lastWatermark;
     private long progressMillis = WatermarkRule.NONE;
     private Turn lastEncoded = Turn.NONE;
     private byte[] lastBytes = Turn.FORMAT.encode(Turn.NONE);
@@ -77,6 +82,8 @@ public final class RangeTurns {
         shared.joins().receiversOfTurns(stage).forEach(next -> delivered.put(next, WatermarkRule.NONE));
         this.source = newSource.apply(steps);
         this.sent = source instanceof SentTurns turns ? turns : null;
+        this.lastTurn = sent == null ? steps.last() : reached.highest();
+        this.lastWatermark = start.watermark();
         this.behindJoin = progress instanceof JoinInput join ? join.newDelay()::delay : millis -> millis;
         if (sent != null && progress instanceof JoinInput join) {
             join.lagBehind(sent.newDelay());
@@ -190,12 +197,19 @@ public final class RangeTurns {
     }
 
     Turn ofTimer(int hash, Timer timer) {
-        Turn floor = reached.of(hash, Track.ANY);
-        Optional<Turn> step = timer.domain() == Timer.Domain.EVENT_TIME
-                ? steps.turnFor(SkippedTimer.originalOf(timer).atMillis())
-                : Optional.empty();
-        return step.map(needed -> floor.followedBy(notBeforeItsKey(hash, Track.ANY, needed)))
-                .orElseGet(() -> new Turn(floor.dueMillis(), TableCut.NONE));
+        long atMillis = SkippedTimer.originalOf(timer).atMillis();
+        Turn own = timer.domain() == Timer.Domain.EVENT_TIME ? ofEventTime(atMillis) : Turn.NONE;
+        return notBeforeItsKey(hash, Track.ANY, own);
+    }
+
+    /** A timer that the watermark had passed when it was set follows the call that set it. Its own step may be forgotten by then. */
+    private Turn ofEventTime(long millis) {
+        Optional<Turn> step = steps.turnFor(millis);
+        if (millis > lastWatermark) {
+            return step.orElse(Turn.NONE);
+        }
+        Turn ofWatermark = step.or(steps::first).orElse(Turn.NONE);
+        return new Turn(ofWatermark.dueMillis(), ofWatermark.seeingAtLeast(lastTurn.cut()).cut().onlyTablesOf(lastTurn.cut()));
     }
 
     /** See {@link SentTurns#waitOf}. */
@@ -213,16 +227,21 @@ public final class RangeTurns {
         }
     }
 
-    /** Says that a call has taken effect. A later stage may hold what it has sent, and its watermark must then wait too. */
-    void onTaken(int hash, Track track, Turn turn, Watermark watermark) {
-        boolean isNew = turn.seesMoreThan(reached.highest());
-        if (sent == null) {
-            reached.raise(hash, track, turn);
-        } else {
-            reached.raiseAll(turn);
-        }
-        if (isNew && !delivered.isEmpty()) {
+    /**
+     * Says that a call has taken effect. A later stage may hold what it has sent, and its watermark must then wait too.
+     *
+     * @param hasSent whether it has passed its turn on
+     */
+    void onTaken(int hash, Track track, Turn turn, Watermark watermark, boolean hasSent) {
+        if (hasSent && turn.seesMoreThan(reached.highest())) {
             shared.joins().wantProgress();
+        }
+        lastTurn = turn;
+        lastWatermark = Math.max(lastWatermark, watermark.atMost());
+        if (sent != null) {
+            reached.raiseAll(turn);
+        } else if (hasSent) {
+            reached.raise(hash, track, turn);
         }
         // The exact watermark may cost a call of the job's function, so a bound is tried first.
         if (hasEventTime

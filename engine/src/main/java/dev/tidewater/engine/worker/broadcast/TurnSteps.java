@@ -17,16 +17,17 @@ public final class TurnSteps {
 
     private final List<TurnStep> steps = new ArrayList<>();
 
-    /** Later stages may have been told of the steps below this watermark, so those stay as they are. */
+    /** Later stages may have been told of the steps below this watermark, so those stay as they are, and a new one counts from here. */
     private long toldWatermark = Long.MIN_VALUE;
 
     public void add(TurnStep step) {
-        int place = countBelow(step.watermark());
+        long watermark = Math.max(step.watermark(), toldWatermark);
+        int place = countBelow(watermark);
         Turn turn = step.turn();
-        if (place < steps.size() && steps.get(place).watermark() == step.watermark()) {
+        if (place < steps.size() && steps.get(place).watermark() == watermark) {
             turn = steps.remove(place).turn().followedBy(turn);
         }
-        steps.add(place, new TurnStep(step.watermark(), turn));
+        steps.add(place, new TurnStep(watermark, turn));
         tidyFrom(place);
         if (steps.size() > MAX_STEPS) {
             List<TurnStep> untold = steps.subList(Math.min(countBelow(toldWatermark), MAX_STEPS / 2), steps.size());
@@ -50,7 +51,7 @@ public final class TurnSteps {
 
     /** Has the watermark wait for a time before it rises further, unless it does so already. */
     void awaitAbove(long watermark, Turn turn) {
-        Optional<Turn> present = turnFor(Math.min(watermark, Long.MAX_VALUE - 1) + 1);
+        Optional<Turn> present = turnFor(Math.min(Math.max(watermark, toldWatermark), Long.MAX_VALUE - 1) + 1);
         if (present.isEmpty() || present.get().dueMillis() < turn.dueMillis()) {
             add(new TurnStep(watermark, present.orElse(Turn.NONE.raisedTo(turn)).dueAt(turn.dueMillis())));
         }
@@ -68,6 +69,10 @@ public final class TurnSteps {
         return earlier == steps.size()
                 ? Long.MAX_VALUE
                 : steps.get(earlier).turn().dueMillis();
+    }
+
+    Optional<Turn> first() {
+        return steps.stream().findFirst().map(TurnStep::turn);
     }
 
     Turn last() {

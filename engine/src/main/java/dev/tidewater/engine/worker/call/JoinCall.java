@@ -49,8 +49,9 @@ final class JoinCall<K, V> {
 
     /** Returns false if the record is for the stage's function itself. */
     boolean takeRecord(K key, int hash, V value, Optional<SourceMark> mark, Records records, int index) throws Exception {
-        boolean isAtOnce = range instanceof JoinInput ofJoin && ofJoin.takesAtOnce(records, index);
-        if (!isAtOnce && lookups.holdIfEarly(waiting, mark, records, index)) {
+        if (range instanceof JoinInput ofJoin && ofJoin.takesAtOnce(records, index)) {
+            lookups.onChangeOfARow();
+        } else if (lookups.holdIfEarly(waiting, mark, records, index)) {
             return true;
         }
         if (range instanceof JoinInput input) {
