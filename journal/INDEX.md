@@ -115,6 +115,7 @@
 - [Leaving a slow machine](decisions/slow-workers.md)
 - [A cache that is a tenth of the state](decisions/small-caches.md)
 - [Small files, purged where the dead bytes are](decisions/small-files.md)
+- [One state for all spellings of a key](decisions/spellings-of-a-key.md)
 - [Going on past a stalled output partition](decisions/stalled-outputs.md)
 - [Work that ends a backlog needs nothing that the backlog has used up](decisions/stalls-and-backlogs.md)
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
@@ -125,6 +126,7 @@
 - [A test kit on the real engine](decisions/test-kit.md)
 - [The check of twins](decisions/the-check-of-twins.md)
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
+- [The cut of a growth](decisions/the-cut-of-a-growth.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
 - [Timers that move with their range](decisions/timers.md)
@@ -178,6 +180,7 @@
 - [NEXMark and a large key in a rescale](runs/nexmark.md)
 - [Every run of the check of the promises](runs/promise-checks.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
+- [Second readings of the tests that the fixes of order changed](runs/second-readings-of-the-order-tests.md)
 - [Failures of the shop job under operations](runs/shop-failures.md)
 - [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md)
@@ -258,7 +261,7 @@
 - [CL10. A serde's closed connection made dead letters](bugs/bug-CL10-serde-outage.md)
 - [CL11. A soft-deleted reference made a record wait for ever](bugs/bug-CL11-avro-deleted-reference.md)
 - [CL12. Two versions of one Avro reference stopped the job](bugs/bug-CL12-two-versions-of-a-reference.md)
-- [CL13. Two spellings of a key have two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
+- [CL13. Two spellings of a key had two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
 - [CL14. An output's keys moved if somebody else registered their new schema](bugs/bug-CL14-key-id-registered-by-others.md)
 - [CL15. The Connect example turned a NULL into its column's default](bugs/bug-CL15-connect-null-as-default.md)
 - [CL2. With named ids, a key's state started afresh under a second id](bugs/bug-CL2-named-ids-split-a-key.md)
@@ -485,6 +488,11 @@
 - [LD1. Renaming a step behind inTimeOrder lost its waiting events](bugs/bug-LD1-renamed-in-order.md)
 - [LD2. A function never saw the records of a key that was deleted later](bugs/bug-LD2-records-before-a-tombstone.md)
 - [LD3. Behind `inTimeOrder()`, a service's requests went one at a time](bugs/bug-LD3-serial-requests-in-time-order.md)
+- [LE1. `--go-back` was advised, and accepted, for a worker that still ran](bugs/bug-LE1-going-back-for-a-live-worker.md)
+- [LE2. A recovered job went back to a snapshot of any age](bugs/bug-LE2-fallback-of-any-age.md)
+- [LE3. A broadcast table that loaded across an election kept a deleted row](bugs/bug-LE3-broadcast-load-across-an-election.md)
+- [LE4. A range that was blocked by a lost tail took itself for caught up](bugs/bug-LE4-caught-up-in-a-lost-tail.md)
+- [LE5. A leap could be skipped while the range that had gone by it was down](bugs/bug-LE5-leap-skipped-during-a-failover.md)
 - [LX1. Nothing was checked inside a Protobuf message that is written as a group](bugs/bug-LX1-delimited-messages.md)
 - [LX2. After a growth, `isLate` misses late events](bugs/bug-LX2-is-late-after-a-growth.md)
 - [LX3. A key that a growth moves between old partitions takes its watermark along](bugs/bug-LX3-keys-take-their-watermark-along.md)
@@ -577,6 +585,7 @@
 - [RC3. A backlog of large records in one partition took over three minutes](bugs/bug-RC3-slow-backlog-of-large-records.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
+- [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)
 - [S1. Restarts while the store took no uploads left a range that no worker could load](bugs/bug-S1-unsaved-spans.md)
 - [S10. Values of a little over 1 MiB ran a worker out of memory after a failover](bugs/bug-S10-values-over-a-mebibyte.md)
 - [S2. An `Error` from a job's code killed every worker in turn](bugs/bug-S2-errors-kill-workers.md)
@@ -592,6 +601,11 @@
 - [ST1. A spreadsheet's offsets were misread](bugs/bug-ST1-offsets-from-a-spreadsheet.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
+- [SV1. An import connected stages whose watermarks differed](bugs/bug-SV1-import-connects-stages-in-different-times.md)
+- [SV2. An import let a new reader repeat a topic's records](bugs/bug-SV2-import-repeats-through-a-new-reader.md)
+- [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
+- [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
+- [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
@@ -709,6 +723,7 @@
 - [UP5. After a rejected login, the consumer group stood still for five minutes](bugs/bug-UP5-group-stands-still-after-a-rejected-login.md)
 - [US1. With a time to live in event time, a late event's repeat was charged twice](bugs/bug-US1-late-repeat-charged-twice.md)
 - [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
+- [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)
 - [V3. After a move or a pause, a key's old request can end after its later ones](bugs/bug-V3-old-request-after-a-move.md)

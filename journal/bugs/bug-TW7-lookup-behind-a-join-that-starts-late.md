@@ -1,6 +1,6 @@
 # TW7. After a move, a lookup behind a `join` sees later rows
 
-**Open.** If a broadcast lookup follows a `join`, and its range moves while the join works off a backlog, the events that the join still holds can see later changes of the table.
+**Fixed.** If a broadcast lookup follows a `join`, and its range moves while the join works off a backlog, the events that the join still holds can see later changes of the table.
 
 Found by [the check of twins](../decisions/the-check-of-twins.md) on the engine of 9d552cb60, with sound clocks. It has been shown only in the simulator.
 

@@ -2,6 +2,8 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.Expiry;
+import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -27,6 +29,10 @@ final class StageParts<K, V> implements Cloneable {
     boolean needsWholeBacklog;
     boolean erasesFunctionsTimers;
     boolean readsVersions;
+
+    KeyLayout keyLayout = KeyLayout.SENDERS_BYTES;
+    boolean isFront;
+    KeyUse keyUse = KeyUse.STATE;
 
     @Nullable
     EventTime<V> eventTime;

@@ -3,6 +3,7 @@ package dev.tidewater.engine.journal;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Gaps;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
@@ -38,6 +39,12 @@ public final class LogScan<T> {
             return true;
         }
 
+        /** A read failed, and not because of a trim. Returns whether to try again. */
+        default boolean onFailure(Result.Failed<?> failed) {
+            onTrouble(failed.detail());
+            return failed.fault() != Result.Fault.RECREATED || onRecreated();
+        }
+
         /** The next record has been deleted, which ends the scan. */
         void onTrimmed();
     }
@@ -51,9 +58,9 @@ public final class LogScan<T> {
     private final Visitor<T> visitor;
     private final PartAssembler parts = new PartAssembler();
 
-    private LogScan(Ports ports, Partition partition, WireFormat<T> format, Visitor<T> visitor) {
-        this.log = ports.log();
-        this.backoff = new Backoff(ports.loop());
+    private LogScan(Loop loop, Log log, Partition partition, WireFormat<T> format, Visitor<T> visitor) {
+        this.log = log;
+        this.backoff = new Backoff(loop);
         this.partition = partition;
         this.format = format;
         this.visitor = visitor;
@@ -61,7 +68,12 @@ public final class LogScan<T> {
 
     public static <T> void start(
             Ports ports, Partition partition, WireFormat<T> format, long offset, Visitor<T> visitor) {
-        new LogScan<>(ports, partition, format, visitor).readFrom(offset);
+        start(ports.loop(), ports.log(), partition, format, offset, visitor);
+    }
+
+    public static <T> void start(
+            Loop loop, Log log, Partition partition, WireFormat<T> format, long offset, Visitor<T> visitor) {
+        new LogScan<>(loop, log, partition, format, visitor).readFrom(offset);
     }
 
     private void readFrom(long offset) {
@@ -70,8 +82,7 @@ public final class LogScan<T> {
                 case Result.Ok<Records>(Records records) -> visit(records);
                 case Result.Failed<Records> failed when failed.fault() == Result.Fault.TRIMMED -> visitor.onTrimmed();
                 case Result.Failed<Records> failed -> {
-                    visitor.onTrouble(failed.detail());
-                    if (failed.fault() != Result.Fault.RECREATED || visitor.onRecreated()) {
+                    if (visitor.onFailure(failed)) {
                         backoff.retry(failed.detail(), () -> readFrom(offset));
                     }
                 }

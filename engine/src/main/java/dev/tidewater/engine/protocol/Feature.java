@@ -57,6 +57,12 @@ public enum Feature {
     /** A range reads several partitions after its input has grown. An older build would forget how far it has come in them. */
     GROWING_INPUTS(1),
 
+    /**
+     * A growth says where its topic's partitions ended just before it, and checkpoints say what watermark a range had there. An older build
+     * would skip both, and judge the first records of a moved key by how far its range had come.
+     */
+    GROWTH_CUTS(3),
+
     /** A change of the graph stops a join's stream before its table, asks what ranges hold, and records where replaced stages stop. */
     CLOSING_CUTS(2),
 
@@ -125,6 +131,15 @@ public enum Feature {
 
     /** The control log and savepoints hold the schema ids that each output's keys are written with. An older build would forget them. */
     RECORDED_KEY_IDS(2),
+
+    /**
+     * A new stage whose keys have several spellings is re-keyed or checked. An older build would find its state by the senders' bytes, or
+     * refuse the job.
+     */
+    KEY_LAYOUTS(3),
+
+    /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
+    SAVED_TIMER_SKIPS(3),
 
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),

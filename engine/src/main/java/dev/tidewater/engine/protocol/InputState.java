@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
@@ -30,6 +31,7 @@ import java.util.function.Consumer;
  * @param countUsedByAll an operator has said that no producer goes by fewer partitions than this any more
  * @param takesTurns whether its stage may hold records until their turns before a broadcast lookup. It stays so if an upgrade removes the table
  * @param recordedPast see {@link #past}
+ * @param pendingCuts those of the growths that a leader has seen and the job has yet to follow, oldest first
  */
 public record InputState(
         @Field(1) TopicId topicId,
@@ -46,7 +48,8 @@ public record InputState(
         @Field(value = 700, optional = true) int countsKnownUpTo,
         @Field(value = 820, optional = true) int countUsedByAll,
         @Field(value = 920, optional = true) boolean takesTurns,
-        @Field(110) Optional<InputPast> recordedPast) {
+        @Field(110) Optional<InputPast> recordedPast,
+        @Field(940) List<GrowthCut> pendingCuts) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
         this(
                 topicId,
@@ -63,7 +66,8 @@ public record InputState(
                 0,
                 0,
                 false,
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 
     /** An offset in one partition. */
@@ -141,6 +145,10 @@ public record InputState(
 
     public InputState withGrowths(List<Growth> steps) {
         return edited(copy -> copy.growths = List.copyOf(steps));
+    }
+
+    public InputState withPendingCuts(List<GrowthCut> cuts) {
+        return edited(copy -> copy.pendingCuts = List.copyOf(cuts));
     }
 
     public InputState withCountsKnownUpTo(int count) {
@@ -236,6 +244,7 @@ public record InputState(
         int countUsedByAll = countUsedByAll();
         boolean takesTurns = takesTurns();
         Optional<InputPast> recordedPast = recordedPast();
+        List<GrowthCut> pendingCuts = pendingCuts();
 
         InputState toState() {
             return new InputState(
@@ -253,7 +262,8 @@ public record InputState(
                     countsKnownUpTo,
                     countUsedByAll,
                     takesTurns,
-                    recordedPast);
+                    recordedPast,
+                    pendingCuts);
         }
     }
 }

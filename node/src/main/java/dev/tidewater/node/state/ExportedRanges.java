@@ -1,6 +1,7 @@
 package dev.tidewater.node.state;
 
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
@@ -64,6 +65,12 @@ final class ExportedRanges implements StartPositions {
                     "stage %s is to have %d partitions, so it has no partition %d. Give --partitions as the export has them"
                             .formatted(stage.stage().name(), stage.partitions(), partition));
         }
+        if (stage.stage().keyLayout() == KeyLayout.REKEYED
+                && !line.text("topic").equals(stage.stage().input())) {
+            throw new IllegalArgumentException(
+                    "this range has read its topic itself, but stage %1$s is to be re-keyed. Give --start a file of offsets, or keep the senders' bytes with --same-key-bytes %1$s"
+                            .formatted(stage.stage().name()));
+        }
         if (line.optionalNumber("grown_to").isPresent()) {
             throw new IllegalArgumentException(
                     "this range has read several partitions since its topic grew, and the export has its offset in only one."
@@ -76,7 +83,8 @@ final class ExportedRanges implements StartPositions {
         Optional<TopicId> id = topicIdIn(line);
         Savepoint.Input input = new Savepoint.Input(
                         stage.stage().name(), line.text("topic"), stage.stage().isInternal(), stage.partitions(), id)
-                .withPast(ExportedPast.read(line));
+                .withPast(ExportedPast.read(line))
+                .withPendingCuts(ExportedPast.readCuts(line));
         if (!inputs.computeIfAbsent(input.stage(), _ -> input).equals(input)) {
             throw new IllegalArgumentException("another range of stage " + input.stage()
                     + " is of another topic, or differs in begun, load_start or its tombstones");

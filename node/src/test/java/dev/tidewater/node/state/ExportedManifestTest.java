@@ -10,6 +10,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.fuzz.Specimens;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
@@ -70,6 +71,7 @@ class ExportedManifestTest {
             Map.entry("Publisher.marks", "an import has stopped no job"),
             Map.entry("Input.growths", "the exported offsets of a grown input are refused"),
             Map.entry("Checkpoint.added", "the exported offsets of a grown input are refused"),
+            Map.entry("SourcePosition.floor", "only an added source has one"),
             Map.entry("Checkpoint.epoch", "a restore numbers the epochs anew"),
             Map.entry("Checkpoint.layers", "the cells are written to new runs; see ImportTest"),
             Map.entry("Checkpoint.spans", "a savepoint has none"),
@@ -123,8 +125,9 @@ class ExportedManifestTest {
     }
 
     @Test
-    void aSkipHoldsAtOtherOffsetsOfItsTopic() throws IOException {
-        assertThat(roundTrip(1, _ -> atStartOf(TOPIC)).skips()).isEqualTo(saved().skips());
+    void aRecordsSkipHoldsAtOtherOffsetsOfItsTopic() throws IOException {
+        assertThat(roundTrip(1, _ -> atStartOf(TOPIC)).skips())
+                .containsExactly(saved().skips().getFirst());
     }
 
     @Test
@@ -156,7 +159,9 @@ class ExportedManifestTest {
                 0,
                 Optional.empty(),
                 0,
-                List.of(new Savepoint.Skip("in", 1, 32, true, false), new Savepoint.Skip("in", 0, 33, false, true)));
+                List.of(
+                        new Savepoint.Skip("in", 1, 32, true, false, Optional.empty()),
+                        new Savepoint.Skip("in", 0, -1, false, true, Optional.of("0123"))));
     }
 
     private static Savepoint.Input input() {
@@ -171,7 +176,8 @@ class ExportedManifestTest {
                 .withJoinOrder(Optional.of(JoinOrder.values()[0]));
         return new Savepoint.Input("in", "in", false, PARTITIONS, Optional.of(TOPIC))
                 .withVerdicts(List.of(verdict))
-                .withPast(past);
+                .withPast(past)
+                .withPendingCuts(List.of(new GrowthCut(List.of(47L, 48L))));
     }
 
     private static Checkpoint plainPart(Range range) {

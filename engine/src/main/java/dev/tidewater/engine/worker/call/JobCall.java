@@ -28,6 +28,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StateAt;
@@ -80,7 +81,8 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
+public final class JobCall<K, V>
+        implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements CallState.Misses {
@@ -137,6 +139,9 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     private FeatureGate features = new FeatureGate(0);
     private SourcePlace.Finder places = (_, _, _) -> SourcePlace.UNKNOWN;
     private Optional<SourceMark> sourceMark = Optional.empty();
+
+    /** If so, the call's time is later than its event's. */
+    private boolean isInLateFunction;
 
     private @Nullable KeyHandle key;
     private @Nullable Records records;
@@ -453,6 +458,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 : Optional.of(WholeRecords.read(layout.locate(partition), Objects.requireNonNull(records), index));
     }
 
+    @Override
+    public SentRecord sentRecord(int call) {
+        return WholeRecords.asSent(layout.locate(partition), Objects.requireNonNull(records), index, call);
+    }
+
     /** The exact limit is checked at the end. This only stops a call before it fills the heap. */
     private void limitEmissions() {
         if (emissions.bytes() > 4L * Settings.MAX_EVENT_BYTES) {
@@ -498,6 +508,17 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     @Override
     public long timestampMillis() {
         return timestampMillis;
+    }
+
+    @Override
+    public boolean isLateEvent() {
+        useContext();
+        if (timer != null) {
+            return JoinTimer.of(timer).isPresent() && timers.isLate(timestampMillis);
+        }
+        return isInLateFunction
+                || timers.isLate(timestampMillis)
+                || timers.hasReached(watermarkOfSource(), timestampMillis);
     }
 
     @Override
@@ -573,7 +594,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         if (earlierWrites != null) {
             access.beginOver(earlierWrites);
         }
+        if (timers.isUnwinding() && timer == null) {
+            var _ = watermarkOfSource().millis();
+        }
         timers.begin(watermark, leastNowMillis);
+        isInLateFunction = false;
         emissions.clear();
         metrics.clear();
         replies.rewind();
@@ -633,7 +658,12 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
-        if (isTooLate(batch)) {
+        if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes())) {
+            refusal = KeyCheck.refusal(stage);
+            throw refusal;
+        }
+        if (isTooLate()) {
+            isInLateFunction = true;
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
                     // The last function may have changed them.
@@ -666,14 +696,18 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     /** A range that reads several partitions has the lowest of their watermarks, which depends on timing. The event's own does not. */
-    private boolean isTooLate(Records batch) {
+    private boolean isTooLate() {
         EventTime<V> time = stage.eventTime();
         if (time == null || time.lateTopic() == null) {
             return false;
         }
         long limitMillis = time.tooLateFrom(timestampMillis);
-        return watermark.hasReached(limitMillis)
-                || places.placeOf(batch, index, watermark).watermark().hasReached(limitMillis);
+        return watermark.hasReached(limitMillis) || watermarkOfSource().hasReached(limitMillis);
+    }
+
+    /** That of the event's own partition, just before it. */
+    private Watermark watermarkOfSource() {
+        return places.placeOf(Objects.requireNonNull(records), index, watermark).watermark();
     }
 
     private Outcome callForTimer(KeyHandle ofKey, Timer due) throws Exception {
