@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller;
 
-import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.graph.GraphDrainer;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -43,6 +42,7 @@ import dev.tidewater.engine.controller.storage.Markers;
 import dev.tidewater.engine.controller.storage.ReportedFloors;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.storage.StoreAudit;
+import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;

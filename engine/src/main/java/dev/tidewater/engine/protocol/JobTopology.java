@@ -367,7 +367,9 @@ public record JobTopology(
 
     /** Whether a partition may be cut only between key groups. A join sets timers of its own, and so does a stage that takes turns. */
     public boolean keepsKeyGroupsWhole(Job job, int partition) {
-        return hasTimers(partition) || inputs.get(stageOf(partition)).state().takesTurns() || job.stages().get(stageOf(partition)).tableLookup() != null;
+        return hasTimers(partition)
+                || inputs.get(stageOf(partition)).state().takesTurns()
+                || job.stages().get(stageOf(partition)).tableLookup() != null;
     }
 
     /** The partition to read: that of the very topic which the job's offsets belong to. */

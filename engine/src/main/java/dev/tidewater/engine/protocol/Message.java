@@ -1,10 +1,10 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.CodecExample;

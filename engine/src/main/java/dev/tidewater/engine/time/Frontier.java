@@ -62,7 +62,9 @@ public final class Frontier implements WatermarkRule {
 
     @Override
     public boolean isEvent(Records records, int index) {
-        return !Envelope.holdsMarks(records, index) && !Envelope.holdsProgress(records, index) && !Envelope.holdsTurnMarks(records, index);
+        return !Envelope.holdsMarks(records, index)
+                && !Envelope.holdsProgress(records, index)
+                && !Envelope.holdsTurnMarks(records, index);
     }
 
     private long watermark() {

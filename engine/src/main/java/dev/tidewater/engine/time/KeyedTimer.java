@@ -1,6 +1,5 @@
 package dev.tidewater.engine.time;
 
-import java.util.regex.Pattern;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -8,6 +7,7 @@ import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**

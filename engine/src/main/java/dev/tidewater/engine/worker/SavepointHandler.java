@@ -1,8 +1,5 @@
 package dev.tidewater.engine.worker;
 
-import java.util.Objects;
-import dev.tidewater.engine.worker.call.Stages;
-import dev.tidewater.engine.worker.broadcast.RangeTurns;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.port.Address;
@@ -13,6 +10,8 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.worker.broadcast.RangeTurns;
+import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.task.Holding;
 import dev.tidewater.engine.worker.task.RangeTask;
@@ -24,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -141,7 +141,8 @@ final class SavepointHandler {
         boolean have = true;
         for (Request.Reach reach : request.ranges()) {
             RangeTask range = Objects.requireNonNull(ranges.get(reach.epoch()));
-            RangeTurns turns = range.whileOpen().map(open -> open.tables().turns()).orElse(null);
+            RangeTurns turns =
+                    range.whileOpen().map(open -> open.tables().turns()).orElse(null);
             if (turns != null && turns.holdsRecords() && !isPaused(range) && hasStoppedSender(range)) {
                 turns.flush();
                 have = false;

@@ -1,9 +1,8 @@
 package dev.tidewater.engine.worker;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.RangeWatermark;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an

@@ -295,7 +295,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 handovers.put(
                         handover.closing().epoch(),
                         new RangeTask.Handed(
-                                handover.closing(), fencedNanos, handover.pendingOutputs(), handover.ancestors(), handover.detailedPast()));
+                                handover.closing(),
+                                fencedNanos,
+                                handover.pendingOutputs(),
+                                handover.ancestors(),
+                                handover.detailedPast()));
                 taskContext.committer().outputs().inherited().onHandover(handover);
                 if (handovers.size() > MAX_EARLY_HANDOVERS) {
                     handovers.pollFirstEntry();

@@ -1,6 +1,5 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -18,6 +17,7 @@ import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import java.util.LinkedHashMap;
@@ -128,7 +128,8 @@ public final class StageLayout {
             return Optional.of(new State(StoredFormats.HELD, Optional.empty()));
         }
         Optional<State> state = JoinState.AS_BYTES.stream()
-                .filter(spec -> spec.name().equals(name) && (stage.tableLookup() != null || (stage.isInternal() && JoinState.isOfTurns(name))))
+                .filter(spec -> spec.name().equals(name)
+                        && (stage.tableLookup() != null || (stage.isInternal() && JoinState.isOfTurns(name))))
                 .findAny()
                 .map(spec -> new State(spec, Optional.empty()));
         state.ifPresent(_ -> keepsRecordBytes = true);
@@ -193,7 +194,8 @@ public final class StageLayout {
 
     public void requireCanFire(Timer timer) {
         boolean isTurn = stage.isInternal() && KeyedTimer.Line.of(timer) == KeyedTimer.Line.TURNS;
-        if (stage.onTimer() == null && !isTurn
+        if (stage.onTimer() == null
+                && !isTurn
                 && (stage.tableLookup() == null || JoinTimer.of(timer).isEmpty())) {
             throw new IllegalArgumentException(
                     "stage " + stage.name() + " has no onTimer(...), so it can have no timers");

@@ -10,7 +10,6 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.protocol.Remedy;

@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.api.ServiceException;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
@@ -183,7 +183,9 @@ class BroadcastTurnsTest {
             }
         }
         assertThat(wrong).as("wrong results, in place of %s", missing).isEmpty();
-        assertThat(missing).as("missing results, with the problems %s", job.problems()).isEmpty();
+        assertThat(missing)
+                .as("missing results, with the problems %s", job.problems())
+                .isEmpty();
     }
 
     private static String keyIn(Staged job, int partition) {

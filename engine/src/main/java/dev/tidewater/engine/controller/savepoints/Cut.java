@@ -203,7 +203,14 @@ public final class Cut {
                     }
                     context.ask(
                             owner,
-                            new Request.Cut(attempt, share.getValue(), pause, timeout.toMillis(), stop, visit.held(), visit.flushesTurns()),
+                            new Request.Cut(
+                                    attempt,
+                                    share.getValue(),
+                                    pause,
+                                    timeout.toMillis(),
+                                    stop,
+                                    visit.held(),
+                                    visit.flushesTurns()),
                             Response.Parts.class,
                             timeout,
                             result -> answer.accept(

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.savepoints;
 
-import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -10,6 +9,7 @@ import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.tables.InputProbe;
+import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;

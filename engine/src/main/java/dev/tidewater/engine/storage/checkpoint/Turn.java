@@ -37,7 +37,9 @@ public record Turn(
 
     /** With a cut that is no earlier than another, in the tables that it has. */
     public Turn seeingAtLeast(TableCut least) {
-        return cut.includes(least) ? this : new Turn(dueMillis, cut.laterOf(least).onlyTablesOf(cut), upTo);
+        return cut.includes(least)
+                ? this
+                : new Turn(dueMillis, cut.laterOf(least).onlyTablesOf(cut), upTo);
     }
 
     /** The first turn that comes before neither. It is this very one if the other adds nothing. */

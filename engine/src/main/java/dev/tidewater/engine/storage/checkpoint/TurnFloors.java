@@ -58,7 +58,8 @@ public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
                 parts.stream()
                         .flatMap(Part::leads)
                         .filter(lead -> lead.slice.overlaps(bounds)
-                                && (lead.track.equals(Track.JOINED) || !lowest.raisedTo(lead.turn).equals(lowest)))
+                                && (lead.track.equals(Track.JOINED)
+                                        || !lowest.raisedTo(lead.turn).equals(lowest)))
                         .distinct()
                         .toList());
     }

@@ -1,17 +1,17 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
-import dev.tidewater.api.spi.SourceMark;
-import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
-import dev.tidewater.engine.worker.join.WaitingRecords;
-import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +93,8 @@ public final class CallLookups {
             return false;
         }
         boolean hasTurn = Envelope.turnOf(records, index) != null;
-        Optional<Turn> own = hasTurn ? Optional.of(range.turns().ofRecord(partition, records, index)) : Optional.empty();
+        Optional<Turn> own =
+                hasTurn ? Optional.of(range.turns().ofRecord(partition, records, index)) : Optional.empty();
         Optional<Long> dueMillis = range.turns().waitOf(hash, own, waiting);
         dueMillis.ifPresent(due -> {
             waiting.hold(HeldEvent.of(records, index, mark, own), due);

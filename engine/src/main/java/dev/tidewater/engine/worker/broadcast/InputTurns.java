@@ -1,9 +1,9 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
@@ -18,11 +18,7 @@ final class InputTurns implements TurnSource {
     private final WindowCuts cuts;
 
     InputTurns(
-            List<InputQueue> queues,
-            ConfirmedEnds ends,
-            WindowCuts cuts,
-            TurnSteps steps,
-            BooleanSupplier areGiven) {
+            List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
         this.cuts = cuts;
         this.ends = ends;
         this.sources = queues.stream()

@@ -1,8 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.engine.keyspace.Slice;
-import dev.tidewater.engine.storage.checkpoint.Turn;
-import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,7 +44,8 @@ final class KeyFloors<T> {
     /** The others, by their floors, from those that were raised first. */
     Map<T, List<Integer>> hashesByFloor() {
         Map<T, List<Integer>> hashes = new LinkedHashMap<>();
-        byHash.forEach((hash, floor) -> hashes.computeIfAbsent(floor, _ -> new ArrayList<>()).add(hash));
+        byHash.forEach((hash, floor) ->
+                hashes.computeIfAbsent(floor, _ -> new ArrayList<>()).add(hash));
         return hashes;
     }
 

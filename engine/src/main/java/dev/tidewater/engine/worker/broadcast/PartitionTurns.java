@@ -92,11 +92,7 @@ final class PartitionTurns implements ReadListener {
     private boolean isWindowReady;
 
     PartitionTurns(
-            InputQueue queue,
-            RecordWindows windows,
-            WindowCuts cuts,
-            TurnSteps steps,
-            BooleanSupplier areGiven) {
+            InputQueue queue, RecordWindows windows, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
         this.queue = queue;
         this.partition = queue.range().partition();
         this.windows = windows;

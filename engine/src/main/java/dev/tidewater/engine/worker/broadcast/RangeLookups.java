@@ -1,21 +1,20 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
-import dev.tidewater.engine.protocol.JobTopology;
-import java.util.function.Function;
-import dev.tidewater.engine.storage.checkpoint.TurnFloors;
-import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
-import dev.tidewater.api.BroadcastTable;
-import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.time.BroadcastRows;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.input.InputQueue;
@@ -26,6 +25,7 @@ import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +88,10 @@ public final class RangeLookups {
         this.ids = layout.ids();
         this.history = layout.historyOf(start.epoch(), start.range());
         Function<Optional<TurnFloors>, TrackFloors> floors = stored -> new TrackFloors(
-                stored.orElse(TurnFloors.NONE), start.range().slice(), history.partitions(), stage.tableLookup() != null);
+                stored.orElse(TurnFloors.NONE),
+                start.range().slice(),
+                history.partitions(),
+                stage.tableLookup() != null);
         this.seen = new SeenCuts(tables, stamps, floors.apply(lastPast.seen()), lastPast);
         TrackFloors reached = floors.apply(lastPast.turns().map(BroadcastPast.Turns::reached));
         BroadcastPast inherited = lastPast;
@@ -113,7 +116,7 @@ public final class RangeLookups {
                                 steps,
                                 reached,
                                 new FirstCut(shared.order.cuts(), copies.onTheWayOf(stage), stamps),
-inherited.mayHoldRecords()));
+                                inherited.mayHoldRecords()));
     }
 
     boolean givesTurns() {
@@ -142,7 +145,8 @@ inherited.mayHoldRecords()));
         return Optional.of(closing)
                 .filter(_ -> !stage.isInternal())
                 .flatMap(BroadcastPast::turns)
-                .map(stored -> closing.with(seen.toStore(true), Optional.of(stored.withReached(turns.reachedInDetail()))));
+                .map(stored ->
+                        closing.with(seen.toStore(true), Optional.of(stored.withReached(turns.reachedInDetail()))));
     }
 
     /** What a dry call of a record sees. Null if it must stop at a table. */
@@ -203,7 +207,9 @@ inherited.mayHoldRecords()));
 
     /** @param time what the {@link StampRule} makes of the call */
     TableView viewOf(int hash, Track track, Turn turn, LookupTime time) {
-        return goesByCuts() ? cutOf(turn, time, seen.of(hash, track)) : new TableView.ByStamps(stamps.forKey(time, hash));
+        return goesByCuts()
+                ? cutOf(turn, time, seen.of(hash, track))
+                : new TableView.ByStamps(stamps.forKey(time, hash));
     }
 
     <K, V> BroadcastTable.Rows<K, V> rows(

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import java.util.function.Function;
-import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.engine.port.Records;
@@ -9,9 +7,9 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.Watermark;
@@ -25,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +76,9 @@ public final class RangeTurns {
         this.reached = reached;
         this.shownWatermark = start.watermark();
         stored.ifPresent(turns -> turns.steps().forEach(steps::add));
-        shared.order().clock().observeStored(reached.highest().raisedTo(steps.last()).dueMillis());
+        shared.order()
+                .clock()
+                .observeStored(reached.highest().raisedTo(steps.last()).dueMillis());
         shared.joins().receiversOfTurns(stage).forEach(next -> delivered.put(next, WatermarkRule.NONE));
         this.source = newSource.apply(steps);
         this.sent = source instanceof SentTurns turns ? turns : null;
@@ -209,7 +209,9 @@ public final class RangeTurns {
             return step.orElse(Turn.NONE);
         }
         Turn ofWatermark = step.or(steps::first).orElse(Turn.NONE);
-        return new Turn(ofWatermark.dueMillis(), ofWatermark.seeingAtLeast(lastTurn.cut()).cut().onlyTablesOf(lastTurn.cut()));
+        return new Turn(
+                ofWatermark.dueMillis(),
+                ofWatermark.seeingAtLeast(lastTurn.cut()).cut().onlyTablesOf(lastTurn.cut()));
     }
 
     /** See {@link SentTurns#waitOf}. */

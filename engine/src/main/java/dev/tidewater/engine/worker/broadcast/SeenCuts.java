@@ -1,11 +1,10 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
-import java.util.List;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import java.util.Optional;
 
 /** The cuts that one range's keys have seen, so that none goes back to an older table. The tables must be ready to be looked at. */

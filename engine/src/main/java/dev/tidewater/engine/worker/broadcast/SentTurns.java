@@ -1,13 +1,12 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.TurnMarks;

@@ -60,9 +60,7 @@ final class WindowCuts {
         boolean isReady = haveOwnTablesReached(window.cut(), knownNanos);
         if (!isExact(window)) {
             for (TableCopy<?, ?> copy : all) {
-                boolean isGivenUp = copy.isShown()
-                        ? nanos() - knownNanos > PATIENCE_NANOS
-                        : !copy.isLoading();
+                boolean isGivenUp = copy.isShown() ? nanos() - knownNanos > PATIENCE_NANOS : !copy.isLoading();
                 isReady &= copy.covers(window.cut(), knownNanos) || isGivenUp;
             }
         }

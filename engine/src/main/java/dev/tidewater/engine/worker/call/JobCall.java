@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.worker.join.WaitingRecords;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -61,6 +60,7 @@ import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import dev.tidewater.engine.worker.state.CallState;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.Loaded;
@@ -184,7 +184,8 @@ public final class JobCall<K, V>
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
-        this.joinCall = new JoinCall<>(joins, number, new AlignedJoin<>(stage, hasEventTime, this), new WaitingRecords(this), lookups);
+        this.joinCall = new JoinCall<>(
+                joins, number, new AlignedJoin<>(stage, hasEventTime, this), new WaitingRecords(this), lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 

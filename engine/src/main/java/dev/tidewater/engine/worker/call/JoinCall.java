@@ -1,8 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.api.spi.SourceMark;
-import dev.tidewater.engine.worker.join.WaitingRecords;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
@@ -15,6 +14,7 @@ import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,8 @@ final class JoinCall<K, V> {
     }
 
     /** Returns false if the record is for the stage's function itself. */
-    boolean takeRecord(K key, int hash, V value, Optional<SourceMark> mark, Records records, int index) throws Exception {
+    boolean takeRecord(K key, int hash, V value, Optional<SourceMark> mark, Records records, int index)
+            throws Exception {
         if (range instanceof JoinInput ofJoin && ofJoin.takesAtOnce(records, index)) {
             lookups.onChangeOfARow();
         } else if (lookups.holdIfEarly(waiting, mark, records, index)) {

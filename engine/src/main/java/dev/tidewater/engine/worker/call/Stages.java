@@ -167,7 +167,9 @@ public final class Stages {
                         number,
                         sources,
                         progress,
-                        start, present, isNew ? layout.createdMillis() : 0)
+                        start,
+                        present,
+                        isNew ? layout.createdMillis() : 0)
                 : null;
     }
 
@@ -216,7 +218,10 @@ public final class Stages {
                     .map(time -> boundedLateness(
                             stage, time, partition, history, commits, guard, surroundings, used, lookups));
         }
-        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader, lookups == null ? Frontier.Turns.NONE : lookups.turns().forFrontier()));
+        return Optional.of(new Frontier(
+                sendersTo(stage).boxed().toList(),
+                reader,
+                lookups == null ? Frontier.Turns.NONE : lookups.turns().forFrontier()));
     }
 
     /** The partitions of the stages that write to a stage's internal topic. */

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
@@ -184,7 +184,9 @@ public final class TimerChanges implements Timers {
 
     private Timer usable(Timer timer) {
         checkThread.run();
-        if (stage.onTimer() == null && stage.tableLookup() == null && KeyedTimer.Line.of(timer) != KeyedTimer.Line.TURNS) {
+        if (stage.onTimer() == null
+                && stage.tableLookup() == null
+                && KeyedTimer.Line.of(timer) != KeyedTimer.Line.TURNS) {
             throw new IllegalStateException("stage " + stage.name() + " uses a timer but has no onTimer(...)");
         }
         if (timer.domain() == Timer.Domain.EVENT_TIME && !hasEventTime) {

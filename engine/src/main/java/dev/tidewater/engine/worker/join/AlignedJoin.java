@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.function.Supplier;
-import java.nio.ByteBuffer;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
@@ -16,6 +14,7 @@ import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinState.Summary;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,21 +54,32 @@ public final class AlignedJoin<K, V> {
      * @param value the record's, decoded
      * @param turn for the lookups in broadcast tables that follow. It is asked for only if the record is held
      */
-    public void onRecord(JoinInput input, K key, int hash, V value, Supplier<Optional<Turn>> turn, Records records, int index)
+    public void onRecord(
+            JoinInput input, K key, int hash, V value, Supplier<Optional<Turn>> turn, Records records, int index)
             throws Exception {
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
-        Arrival arrival = new Arrival(Envelope.sourceOf(records, index), turn, records.offsets()[index], ByteBuffer.wrap(records.data(), start, end - start));
+        Arrival arrival = new Arrival(
+                Envelope.sourceOf(records, index),
+                turn,
+                records.offsets()[index],
+                ByteBuffer.wrap(records.data(), start, end - start));
         take(input, key, hash, value, arrival);
     }
 
     /** For a record that has waited for its turn, and only now arrives. */
-    public void onTurn(@Nullable JoinInput input, K key, int hash, Supplier<Optional<Turn>> turn, HeldEvent record) throws Exception {
+    public void onTurn(@Nullable JoinInput input, K key, int hash, Supplier<Optional<Turn>> turn, HeldEvent record)
+            throws Exception {
         V value = decode(record.value());
         if (input == null) {
             stage.function().process(key, value, context);
         } else {
-            take(input, key, hash, value, new Arrival(record.source(), turn, record.offset(), ByteBuffer.wrap(record.value())));
+            take(
+                    input,
+                    key,
+                    hash,
+                    value,
+                    new Arrival(record.source(), turn, record.offset(), ByteBuffer.wrap(record.value())));
         }
     }
 
@@ -90,7 +101,13 @@ public final class AlignedJoin<K, V> {
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
         } else {
-            hold(input, source, arrival.turn().get(), offset, Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()), summary);
+            hold(
+                    input,
+                    source,
+                    arrival.turn().get(),
+                    offset,
+                    Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()),
+                    summary);
         }
     }
 

@@ -1,19 +1,19 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.Arrays;
-import dev.tidewater.engine.time.Envelope;
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.BitSet;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.TableLookup;
@@ -22,6 +21,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -69,10 +69,13 @@ public final class Joins {
     public void update(JobTopology latest) {
         topology = latest;
         takesTurns.clear();
-        new StagesOnTheWay(job, stage -> !stage.broadcastTables().isEmpty() && orderOf(job.stages().indexOf(stage)).isEmpty())
+        new StagesOnTheWay(
+                        job,
+                        stage -> !stage.broadcastTables().isEmpty()
+                                && orderOf(job.stages().indexOf(stage)).isEmpty())
                 .stream()
-                .filter(stage -> topology.inputs().get(stage).state().takesTurns())
-                .forEach(takesTurns::set);
+                        .filter(stage -> topology.inputs().get(stage).state().takesTurns())
+                        .forEach(takesTurns::set);
         involved.stream()
                 .forEach(stage -> loadMillis[stage] =
                         isLoading(stage) ? Long.MAX_VALUE : Math.min(loadMillis[stage], clock.nowMillis()));
@@ -111,7 +114,8 @@ public final class Joins {
     /** The later stages on the way to a lookup that a stage sends to. */
     public List<Integer> receiversOfTurns(int stage) {
         return toLookups.stream()
-                .filter(next -> job.sendersTo(job.stages().get(next)).contains(job.stages().get(stage)))
+                .filter(next -> job.sendersTo(job.stages().get(next))
+                        .contains(job.stages().get(stage)))
                 .boxed()
                 .toList();
     }

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.function.LongUnaryOperator;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.LowestMark;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RangeWatermark;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** The progress of some of an internal topic's senders, as one range finds it in their marks. None of it is stored. */
 public final class SenderProgress implements InputProgress, Frontier.Reader {

@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.time.Watermark;
-import java.util.function.UnaryOperator;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.RangeInput;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** How far a range has processed its input. It stands still once the range has stopped, when the input itself is closed. */

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.worker.order;
 
-import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.broadcast.RangeTurns;

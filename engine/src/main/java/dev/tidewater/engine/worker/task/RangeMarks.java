@@ -58,7 +58,9 @@ public final class RangeMarks {
 
     /** Whether no timer that its watermark has passed is left, apart from those with which a join keeps its marks behind its events. */
     public boolean hasFiredAll() {
-        return timers == null || timers.followsTable() || firedThrough() >= ProposedWatermark.orNone(position.watermark());
+        return timers == null
+                || timers.followsTable()
+                || firedThrough() >= ProposedWatermark.orNone(position.watermark());
     }
 
     /** Marks of earlier stages that are lower than this would make no difference to its timers or its reads. */

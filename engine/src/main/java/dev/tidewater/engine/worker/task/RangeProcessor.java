@@ -1,16 +1,16 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.worker.broadcast.TurnOrder;
 import dev.tidewater.engine.keyspace.KeyGroups;
-import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
+import dev.tidewater.engine.worker.broadcast.TurnOrder;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.Stages;
@@ -90,10 +90,22 @@ public final class RangeProcessor {
         this.backend = state.backend();
         ChangedCells changes = new ChangedCells(backend, taskContext.draft());
         boolean hasOwnTimers = stages.layout().hasTimers(partition) || join != null;
-        boolean holdsRecords = start.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
-        Optional<TurnOrder> turns = Optional.ofNullable(lookups).flatMap(it -> it.turns().order());
-        this.timers = hasOwnTimers || holdsRecords || (turns.isPresent() && !KeyGroups.isCutBy(start.range().slice()))
-                ? new RangeTimers(taskContext, start.range().slice(), backend, changes, join, hasOwnTimers, turns.orElse(TurnOrder.atOnce(holdsRecords)))
+        boolean holdsRecords =
+                start.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
+        Optional<TurnOrder> turns =
+                Optional.ofNullable(lookups).flatMap(it -> it.turns().order());
+        this.timers = hasOwnTimers
+                        || holdsRecords
+                        || (turns.isPresent()
+                                && !KeyGroups.isCutBy(start.range().slice()))
+                ? new RangeTimers(
+                        taskContext,
+                        start.range().slice(),
+                        backend,
+                        changes,
+                        join,
+                        hasOwnTimers,
+                        turns.orElse(TurnOrder.atOnce(holdsRecords)))
                 : null;
         this.keys = new RangeKeys(call, backend, taskContext.inputs().layout(), start);
         this.placement = taskContext.inputs().placementOf(call.stage(), partition);

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
-import java.util.function.UnaryOperator;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -20,6 +18,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.protocol.VerdictReport;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
@@ -38,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -249,7 +249,8 @@ public final class RangeTask implements Participant {
                 ancestors = processor().state().ancestry().handOn();
             }
         }
-        Optional<BroadcastPast> detailedPast = closing.broadcastPast().flatMap(processor().tables()::inDetail);
+        Optional<BroadcastPast> detailedPast =
+                closing.broadcastPast().flatMap(processor().tables()::inDetail);
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
@@ -416,12 +417,14 @@ public final class RangeTask implements Participant {
                         .map(past -> closing.withBroadcastPast(Optional.of(past)))
                         .orElse(closing))
                 .toList();
-        return detailed.equals(closings)
-                ? Optional.empty()
-                : BroadcastPast.inherit(range().slice(), detailed);
+        return detailed.equals(closings) ? Optional.empty() : BroadcastPast.inherit(range().slice(), detailed);
     }
 
-    private void begin(Checkpoint start, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed, Optional<BroadcastPast> detailedPast) {
+    private void begin(
+            Checkpoint start,
+            List<Checkpoint> closings,
+            Function<Epoch, List<Ancestor>> handed,
+            Optional<BroadcastPast> detailedPast) {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
@@ -440,7 +443,13 @@ public final class RangeTask implements Participant {
                 .joins()
                 .newProgress(queues, start, taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
-        RangeLookups lookups = taskContext.stages().newLookups(start.withBroadcastPast(detailedPast.or(start::broadcastPast)), taskContext.inputs().layout(), queues, progress);
+        RangeLookups lookups = taskContext
+                .stages()
+                .newLookups(
+                        start.withBroadcastPast(detailedPast.or(start::broadcastPast)),
+                        taskContext.inputs().layout(),
+                        queues,
+                        progress);
         startSources(start, progress instanceof Frontier.Reader ofMarks ? ofMarks : Frontier.Reader.NOBODY, lookups);
         RangeState state = new RangeState(
                 taskContext.migration(),
@@ -450,7 +459,13 @@ public final class RangeTask implements Participant {
                 handed,
                 frozenCopies,
                 taskContext.committer()::restateSoon);
-        processor = new RangeProcessor(taskContext, start, new RangePosition(input, all, lookups == null ? UnaryOperator.identity() : lookups.turns()::capAsRead), state, progress, lookups);
+        processor = new RangeProcessor(
+                taskContext,
+                start,
+                new RangePosition(input, all, lookups == null ? UnaryOperator.identity() : lookups.turns()::capAsRead),
+                state,
+                progress,
+                lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.

@@ -1,15 +1,15 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.broadcast.TurnOrder;
-import dev.tidewater.engine.time.KeyedTimer.Line;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.KeyedTimer.Line;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.TurnOrder;
 import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.commit.ChangedCells;
 import dev.tidewater.engine.worker.join.JoinInput;

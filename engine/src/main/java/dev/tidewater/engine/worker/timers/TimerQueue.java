@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.timers;
 
-import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.time.KeyedTimer;

@@ -87,7 +87,12 @@ class RequestCheckerTest {
     @Test
     void aReleaseExcusesOnlyTheKeysOfItsRange() {
         worker.onMessage(new Message.Handover(
-                "", Checkpoint.empty(new Epoch(1), Range.whole(0), 0), Optional.empty(), List.of(), List.of(), Optional.empty()));
+                "",
+                Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
+                Optional.empty(),
+                List.of(),
+                List.of(),
+                Optional.empty()));
 
         ask("0");
         assertThatThrownBy(() -> ask("1")).hasMessageContainingAll("P16", "repeated");
