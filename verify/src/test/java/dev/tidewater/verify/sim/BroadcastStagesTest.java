@@ -118,11 +118,11 @@ class BroadcastStagesTest {
     }
 
     @Test
-    void aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked() {
+    void oneKeysEventsFromDifferentPartitionsTakeTurnsThoughTheyAreFarApart() {
         Staged job = sendThroughTwoPartitions(onTwoPartitions(Shape.KEY_BY), 20, "ann", "ann");
 
         assertThat(job.problems()).isEmpty();
-        assertThat(job.counts()).hasSize(4).isSorted().startsWith(1L).endsWith(2L, 2L);
+        assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);
     }
 
     @Test

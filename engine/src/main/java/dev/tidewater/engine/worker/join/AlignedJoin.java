@@ -37,8 +37,8 @@ public final class AlignedJoin<K, V> {
 
     private static final long REST_MILLIS = SourceTime.LONGEST_DELIVERY.toMillis() + FIRST_SWEEP_MILLIS;
 
-    /** A record as it was in the join's topic. */
-    private record Arrival(SourceTime source, Supplier<Optional<Turn>> turn, long offset, ByteBuffer value) {}
+    /** A record as it was in the join's topic, whose value lies in a part of some bytes. */
+    private record Arrival(SourceTime source, Supplier<Optional<Turn>> turn, long offset, byte[] bytes, int start, int end) {}
 
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
@@ -63,7 +63,7 @@ public final class AlignedJoin<K, V> {
                 Envelope.sourceOf(records, index),
                 turn,
                 records.offsets()[index],
-                ByteBuffer.wrap(records.data(), start, end - start));
+                records.data(), start, end);
         take(input, key, hash, value, arrival);
     }
 
@@ -79,16 +79,15 @@ public final class AlignedJoin<K, V> {
                     key,
                     hash,
                     value,
-                    new Arrival(record.source(), turn, record.offset(), ByteBuffer.wrap(record.value())));
+                    new Arrival(record.source(), turn, record.offset(), record.value(), 0, record.value().length));
         }
     }
 
     private void take(JoinInput input, K key, int hash, V value, Arrival arrival) throws Exception {
         TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
-        ByteBuffer bytes = arrival.value();
         long offset = arrival.offset();
         Summary summary = summary();
-        boolean isChange = lookup.isChange(bytes.array(), bytes.position(), bytes.remaining());
+        boolean isChange = lookup.isChange(arrival.bytes(), arrival.start(), arrival.end() - arrival.start());
         SourceTime source = lookup.sides().sharesKeyOrder()
                 ? SourceTime.UNKNOWN
                 : input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
@@ -106,7 +105,7 @@ public final class AlignedJoin<K, V> {
                     source,
                     arrival.turn().get(),
                     offset,
-                    Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()),
+                    Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()),
                     summary);
         }
     }
