@@ -79,13 +79,15 @@ public record InputState(
      *
      * @param firstEpoch it applies where an epoch before this hands over to one that is not. Its plan gave every range of
      *     the partition a new epoch, so each key passes that point exactly once, however its range is later cut or joined.
+     * @param millis the time of day when it was ordered, or 0
      */
     public record Reset(
             @Field(1) int partition,
             @Field(2) Epoch firstEpoch,
             @Field(3) long from,
             @Field(4) long until,
-            @Field(5) long to) {
+            @Field(5) long to,
+            @Field(value = 920, optional = true) long millis) {
         public boolean liesBetween(Epoch predecessor, Epoch successor) {
             return predecessor.compareTo(firstEpoch) < 0 && successor.compareTo(firstEpoch) >= 0;
         }
@@ -161,6 +163,15 @@ public record InputState(
 
     public InputPast past() {
         return recordedPast.orElse(InputPast.UNKNOWN);
+    }
+
+    /** Ticks from before this time say nothing of a record, since it may have taken the offset of one that was lost under the same leader epoch. */
+    public long ticksCountFromMillis(int partition, long offset) {
+        return resets.stream()
+                .filter(reset -> reset.partition == partition && reset.until == Long.MAX_VALUE && offset >= reset.to)
+                .mapToLong(Reset::millis)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     public InputState takingTurns() {

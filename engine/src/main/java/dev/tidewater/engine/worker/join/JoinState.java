@@ -39,6 +39,9 @@ public final class JoinState {
     /** The timestamp of the last change whose old row has been deleted. It goes when the row goes, so nothing stays of a deleted key. */
     static final ValueSpec<Long> FORGOTTEN = new ValueSpec<>(NAME_START + ".forgotten", Codecs.LONG);
 
+    static final MapSpec<Integer, SenderFloors.Floor> FLOORS = new MapSpec<>(
+            NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
+
     /** See {@link WaitingRecords}. A stage needs no join to have these two. */
     static final ValueSpec<Waiting> WAITING =
             new ValueSpec<>(NAME_START + ".turns", codec(Waiting::toBytes, Waiting::read));
@@ -50,6 +53,7 @@ public final class JoinState {
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
+            new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
             new ValueSpec<>(WAITING.name(), Codecs.BYTES),

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.ticks;
 
+import java.util.function.LongUnaryOperator;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -22,6 +23,10 @@ final class SourceWindows {
     private final boolean needsCuts;
     private final LongSupplier position;
     private final LongSupplier inheritedMillis;
+
+    /** For an offset, the time before which a reset has made ticks void. */
+    private final LongUnaryOperator ticksCountFrom;
+
     private final SeenEnds ends = new SeenEnds();
 
     /** They are as many as the records that the range has read and not processed, at most. */
@@ -39,7 +44,9 @@ final class SourceWindows {
             Partition partition,
             boolean needsCuts,
             LongSupplier position,
-            LongSupplier inheritedMillis) {
+            LongSupplier inheritedMillis,
+            LongUnaryOperator ticksCountFrom) {
+        this.ticksCountFrom = ticksCountFrom;
         this.order = order;
         this.partition = partition;
         this.needsCuts = needsCuts;
@@ -106,7 +113,7 @@ final class SourceWindows {
             return;
         }
         isSearching = true;
-        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, lastPage, found -> {
+        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, ticksCountFrom.applyAsLong(offset), lastPage, found -> {
             isSearching = false;
             lastPage = found.page();
             WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
