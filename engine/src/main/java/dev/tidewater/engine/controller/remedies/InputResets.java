@@ -84,7 +84,13 @@ final class InputResets {
 
     /** Is good only until the next decision. */
     InputState.Reset of(int partition, long from, long until, long to) {
-        return new InputState.Reset(partition, new Epoch(state.nextEpoch()), from, until, to, context.ports().loop().wallMillis());
+        return new InputState.Reset(
+                partition,
+                new Epoch(state.nextEpoch()),
+                from,
+                until,
+                to,
+                context.ports().loop().wallMillis());
     }
 
     /**

@@ -14,7 +14,6 @@ import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinState.Summary;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +37,8 @@ public final class AlignedJoin<K, V> {
     private static final long REST_MILLIS = SourceTime.LONGEST_DELIVERY.toMillis() + FIRST_SWEEP_MILLIS;
 
     /** A record as it was in the join's topic, whose value lies in a part of some bytes. */
-    private record Arrival(SourceTime source, Supplier<Optional<Turn>> turn, long offset, byte[] bytes, int start, int end) {}
+    private record Arrival(
+            SourceTime source, Supplier<Optional<Turn>> turn, long offset, byte[] bytes, int start, int end) {}
 
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
@@ -60,10 +60,7 @@ public final class AlignedJoin<K, V> {
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
         Arrival arrival = new Arrival(
-                Envelope.sourceOf(records, index),
-                turn,
-                records.offsets()[index],
-                records.data(), start, end);
+                Envelope.sourceOf(records, index), turn, records.offsets()[index], records.data(), start, end);
         take(input, key, hash, value, arrival);
     }
 

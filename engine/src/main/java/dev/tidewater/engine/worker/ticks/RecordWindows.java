@@ -108,7 +108,10 @@ public final class RecordWindows {
 
     private long ticksCountFromMillis(int partition, long offset) {
         JobTopology job = layout.get();
-        return job.inputs().get(job.stageOf(partition)).state().ticksCountFromMillis(job.source(partition).index(), offset);
+        return job.inputs()
+                .get(job.stageOf(partition))
+                .state()
+                .ticksCountFromMillis(job.source(partition).index(), offset);
     }
 
     private static int indexFrom(Records records, long offset) {

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.ticks;
 
-import java.util.function.LongUnaryOperator;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
@@ -10,6 +9,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of one partition's records, for one range. Records that arrived between the same two ends share a window, which is found once. */
@@ -113,15 +113,17 @@ final class SourceWindows {
             return;
         }
         isSearching = true;
-        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, ticksCountFrom.applyAsLong(offset), lastPage, found -> {
-            isSearching = false;
-            lastPage = found.page();
-            WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
-            RecordWindow window = own.narrowedBy(needsCuts ? ticks : ticks.withoutCuts());
-            order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
-            add(offset, Math.min(own.untilOffset(), ticks.untilOffset()), window);
-            order.wake().run();
-        });
+        TickSearch.run(
+                order.ticks(), partition, offset, leaderEpoch, ticksCountFrom.applyAsLong(offset), lastPage, found -> {
+                    isSearching = false;
+                    lastPage = found.page();
+                    WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
+                    RecordWindow window = own.narrowedBy(needsCuts ? ticks : ticks.withoutCuts());
+                    order.coverage()
+                            .saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
+                    add(offset, Math.min(own.untilOffset(), ticks.untilOffset()), window);
+                    order.wake().run();
+                });
     }
 
     /** Null until the cut has been confirmed. */

@@ -34,7 +34,8 @@ final class TickSearch {
     private long having;
     private long stride;
 
-    private TickSearch(TickPages pages, Partition partition, long offset, int leaderEpoch, long fromMillis, Consumer<Found> then) {
+    private TickSearch(
+            TickPages pages, Partition partition, long offset, int leaderEpoch, long fromMillis, Consumer<Found> then) {
         this.fromMillis = fromMillis;
         this.pages = pages;
         this.partition = partition;
@@ -49,7 +50,13 @@ final class TickSearch {
      * @param fromMillis earlier ticks are void
      */
     static void run(
-            TickPages pages, Partition partition, long offset, int leaderEpoch, long fromMillis, long fromPage, Consumer<Found> then) {
+            TickPages pages,
+            Partition partition,
+            long offset,
+            int leaderEpoch,
+            long fromMillis,
+            long fromPage,
+            Consumer<Found> then) {
         TickSearch search = new TickSearch(pages, partition, offset, leaderEpoch, fromMillis, then);
         if (fromPage == FROM_THE_END) {
             search.beginAfresh();
@@ -77,7 +84,8 @@ final class TickSearch {
         }
         long page = Math.clamp(wish, lacking + 1, having - 1);
         pages.page(page, ticks -> {
-            boolean has = ticks.stream().filter(this::counts).anyMatch(tick -> tick.has(partition, offset, leaderEpoch));
+            boolean has =
+                    ticks.stream().filter(this::counts).anyMatch(tick -> tick.has(partition, offset, leaderEpoch));
             having = has ? page : having;
             lacking = has ? lacking : page;
             long step = Math.min(stride, (having - lacking) / 2);
