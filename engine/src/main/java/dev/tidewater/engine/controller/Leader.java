@@ -42,6 +42,7 @@ import dev.tidewater.engine.controller.storage.Markers;
 import dev.tidewater.engine.controller.storage.ReportedFloors;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.storage.StoreAudit;
+import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
@@ -184,6 +185,7 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
+        parts.onTick(new TurnStages(context)::tick);
         parts.onTick(() -> context.ticker().follow(state.layout())).reporting(context.ticker()::problems);
         parts.onStart(levels::start).onTick(levels::tick);
     }

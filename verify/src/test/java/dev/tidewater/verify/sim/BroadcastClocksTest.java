@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +39,7 @@ class BroadcastClocksTest extends StagedPrices {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"PAUSE", "FAILOVER"})
+    @EnumSource(names = {"PAUSE", "FAILOVER", "GAP"})
     void anElectionInTheOutageDoesNotExcuseASlowSender(Outage outage) {
         pass(60);
         write(INPUT, "key", "0", 3_000);
@@ -68,10 +67,11 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(3L);
     }
 
-    @Test
-    void aSlowSenderThatBeginsInAShortPauseMissesNoChange() {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "GAP"})
+    void aSlowSenderThatBeginsInAShortPauseMissesNoChange(Outage outage) {
         pass(60);
-        Runnable wake = begin(Outage.PAUSE);
+        Runnable wake = begin(outage);
         pass(3);
         write(INPUT, "other", "0", 8_000);
         price("key", "2");
@@ -82,14 +82,15 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(0L, 2L);
     }
 
-    @Test
-    void aSlowSenderIsNoticedThoughItsRecordsAreNeverReadPromptly() {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "GAP"})
+    void aSlowSenderIsNoticedThoughItsRecordsAreNeverReadPromptly(Outage outage) {
         pass(60);
-        Runnable wake = begin(Outage.PAUSE);
+        Runnable wake = begin(outage);
         write(INPUT, "key", "0", 5_000);
         wake.run();
         pass(5);
-        during(Outage.PAUSE, () -> {
+        during(outage, () -> {
             price("key", "2");
             write(INPUT, "key", "0", 5_000);
             price("key", "3");
@@ -98,15 +99,16 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(1L, 2L);
     }
 
-    @Test
-    void clocksThatHaveLongBeenSoundAreBelievedAgain() {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "GAP"})
+    void clocksThatHaveLongBeenSoundAreBelievedAgain(Outage outage) {
         pass(10);
         write(ROWS, "other", "1", -3_000);
         write(INPUT, "key", "0", 3_000);
         pass(610);
         use("key");
         price("key", "2");
-        during(Outage.PAUSE, () -> {
+        during(outage, () -> {
             use("key");
             price("key", "3");
         });
@@ -124,7 +126,10 @@ class BroadcastClocksTest extends StagedPrices {
         "FAILOVER, 300, -300",
         "FAILOVER, 300, 300",
         "FAILOVER, -300, -300",
-        "FAILOVER, 0, 0"
+        "FAILOVER, 0, 0",
+        "GAP, 300, -300",
+        "GAP, 300, 300",
+        "GAP, 0, 0"
     })
     void aSmallErrorThatWasSteadyInCalmShiftsNoRow(Outage outage, long eventAgeMillis, long rowAgeMillis) {
         alternateInCalm(eventAgeMillis, rowAgeMillis);
@@ -134,23 +139,55 @@ class BroadcastClocksTest extends StagedPrices {
         assertThat(laterResults()).hasSize(CALM_EVENTS + 1).endsWith(2L);
     }
 
-    @Test
-    void oneSoundEventEndsTheAllowanceForASmallError() {
+    @ParameterizedTest
+    @EnumSource(names = {"FAILOVER", "RESTART"})
+    void oneSoundEventEndsTheAllowanceForASmallError(Outage outage) {
         alternateInCalm(300, 0);
         use("key");
-        during(Outage.FAILOVER, () -> useBetweenTwoChanges(0, 0));
+        during(outage, () -> useBetweenTwoChanges(0, 0));
 
         assertThat(laterResults()).hasSize(CALM_EVENTS + 2).endsWith(2L);
     }
 
-    @Test
-    void aSenderWhoseClockFallsBehindInTheOutageMissesNoChange() {
-        during(Outage.PAUSE, () -> {
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "FAILOVER"})
+    void aSenderWhoseClockFallsBehindInTheOutageMissesNoChange(Outage outage) {
+        during(outage, () -> {
             price("key", "2");
             write(INPUT, "key", "0", 3_000);
+            price("key", "3");
         });
 
-        KnownBug.expectFailure("BV6a", "[1L]", () -> assertHealthyWith(2L));
+        assertHealthyWith(2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_000, -3_000})
+    void aTablesClockThatGoesWrongInTheOutageShiftsNoRow(long ageMillis) {
+        during(Outage.FAILOVER, () -> {
+            write(ROWS, "key", "2", ageMillis);
+            use("key");
+            write(ROWS, "key", "3", ageMillis);
+        });
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void aShortGapInTheTicksBoundsWhatAWrongClockCanMiss() {
+        during(Outage.PAUSE, () -> {
+            pass(10);
+            price("key", "2");
+            List<Runnable> wakes = cluster.controllers().stream()
+                    .map(each -> each.loop().pause())
+                    .toList();
+            write(INPUT, "key", "0", 8_000);
+            wakes.forEach(Runnable::run);
+            pass(5);
+            price("key", "3");
+        });
+
+        assertHealthyWith(2L);
     }
 
     /**
@@ -194,7 +231,7 @@ class BroadcastClocksTest extends StagedPrices {
     void aSoundSendersKeyGetsNoAllowanceForAnotherSendersClock() {
         useInABacklogAfterASlowEventOfAnotherKey(0);
 
-        KnownBug.expectFailure("KN4a", "[0L, 1L, 3L]", () -> assertHealthyWith(0L, 1L, 2L));
+        assertHealthyWith(0L, 1L, 2L);
     }
 
     @Test

@@ -124,7 +124,7 @@ public final class ChangedCells {
         if (commit == null || commit.number() != draft.number()) {
             commit = new Uncounted(draft.number(), spare == null ? new TouchedKeys() : spare);
             uncounted.add(commit);
- newest = commit;
+            newest = commit;
             spare = null;
         }
         return commit.keys();

@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.commit;
 
-import java.util.Arrays;
 import dev.tidewater.engine.worker.state.KeyHandle;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -7,6 +7,7 @@ import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,10 @@ public final class AlignedJoin<K, V> {
 
     private static final long REST_MILLIS = SourceTime.LONGEST_DELIVERY.toMillis() + FIRST_SWEEP_MILLIS;
 
+    /** A record as it was in the join's topic, whose value lies in a part of some bytes. */
+    private record Arrival(
+            SourceTime source, Supplier<Optional<Turn>> turn, long offset, byte[] bytes, int start, int end) {}
+
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
     private final Context context;
@@ -44,17 +50,44 @@ public final class AlignedJoin<K, V> {
         this.context = context;
     }
 
-    /** @param value the record's, decoded */
-    public void onRecord(JoinInput input, K key, int hash, V value, Records records, int index) throws Exception {
-        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+    /**
+     * @param value the record's, decoded
+     * @param turn for the lookups in broadcast tables that follow. It is asked for only if the record is held
+     */
+    public void onRecord(
+            JoinInput input, K key, int hash, V value, Supplier<Optional<Turn>> turn, Records records, int index)
+            throws Exception {
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
-        long offset = records.offsets()[index];
+        Arrival arrival = new Arrival(
+                Envelope.sourceOf(records, index), turn, records.offsets()[index], records.data(), start, end);
+        take(input, key, hash, value, arrival);
+    }
+
+    /** For a record that has waited for its turn, and only now arrives. */
+    public void onTurn(@Nullable JoinInput input, K key, int hash, Supplier<Optional<Turn>> turn, HeldEvent record)
+            throws Exception {
+        V value = decode(record.value());
+        if (input == null) {
+            stage.function().process(key, value, context);
+        } else {
+            take(
+                    input,
+                    key,
+                    hash,
+                    value,
+                    new Arrival(record.source(), turn, record.offset(), record.value(), 0, record.value().length));
+        }
+    }
+
+    private void take(JoinInput input, K key, int hash, V value, Arrival arrival) throws Exception {
+        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+        long offset = arrival.offset();
         Summary summary = summary();
-        boolean isChange = lookup.isChange(records.data(), start, end - start);
+        boolean isChange = lookup.isChange(arrival.bytes(), arrival.start(), arrival.end() - arrival.start());
         SourceTime source = lookup.sides().sharesKeyOrder()
                 ? SourceTime.UNKNOWN
-                : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
+                : input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
         if (isChange) {
             keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
@@ -64,7 +97,13 @@ public final class AlignedJoin<K, V> {
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
         } else {
-            hold(input, source, offset, Arrays.copyOfRange(records.data(), start, end), summary);
+            hold(
+                    input,
+                    source,
+                    arrival.turn().get(),
+                    offset,
+                    Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()),
+                    summary);
         }
     }
 
@@ -76,6 +115,7 @@ public final class AlignedJoin<K, V> {
     public Optional<HeldEvent> onTimer(@Nullable JoinInput input, JoinTimer timer) {
         return switch (timer.kind()) {
             case JOIN, DROP, DEAD_LETTER -> release(timer.number());
+            case TURN, TURN_DROP, TURN_DEAD_LETTER -> new WaitingRecords(context).release(timer.number());
             case WATERMARK -> Optional.empty();
             case SWEEP -> {
                 sweep(input, timer);
@@ -133,7 +173,8 @@ public final class AlignedJoin<K, V> {
         return unseen.map(change -> change.getValue().value());
     }
 
-    private void hold(JoinInput input, SourceTime source, long offset, byte[] value, Summary summary) {
+    private void hold(
+            JoinInput input, SourceTime source, Optional<Turn> turn, long offset, byte[] value, Summary summary) {
         long number = summary.nextEvent();
         long dueMillis = Math.max(source.readMillis(), summary.lastDueMillis());
         long holdMillis = Math.max(context.timestampMillis(), context.timers().watermarkMillis() + 1);
@@ -147,6 +188,7 @@ public final class AlignedJoin<K, V> {
                                 holdMillis,
                                 input.streamMillis(),
                                 SourceMark.of(context),
+                                turn,
                                 value));
         context.timers().set(new JoinTimer(JoinTimer.Kind.JOIN, dueMillis, number).toTimer());
         if (hasEventTime) {

@@ -6,10 +6,14 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,13 +42,43 @@ public final class JoinState {
     static final MapSpec<Integer, SenderFloors.Floor> FLOORS = new MapSpec<>(
             NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
 
+    /** See {@link WaitingRecords}. A stage needs no join to have these two. */
+    static final ValueSpec<Waiting> WAITING =
+            new ValueSpec<>(NAME_START + ".turns", codec(Waiting::toBytes, Waiting::read));
+
+    static final MapSpec<Long, HeldEvent> WAITING_RECORDS =
+            new MapSpec<>(WAITING.name() + ".records", Codecs.LONG, codec(HeldEvent::toBytes, HeldEvent::read));
+
     /** All of them, as exports have them. */
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
             new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
-            new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES));
+            new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
+            new ValueSpec<>(WAITING.name(), Codecs.BYTES),
+            new MapSpec<>(WAITING_RECORDS.name(), Codecs.BYTES, Codecs.BYTES));
+
+    /**
+     * @param next the number of the next record to be held
+     * @param barrierMillis when the last record with no turn is due
+     */
+    record Waiting(long next, long count, long lastDueMillis, long barrierMillis) {
+        static final Waiting NONE = new Waiting(0, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+
+        private byte[] toBytes() {
+            return ByteBuffer.allocate(4 * Long.BYTES)
+                    .putLong(next)
+                    .putLong(count)
+                    .putLong(lastDueMillis)
+                    .putLong(barrierMillis)
+                    .array();
+        }
+
+        private static Waiting read(ByteBuffer in) {
+            return new Waiting(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        }
+    }
 
     /**
      * Says what the two maps hold, so that most calls need not read them. A key has none while they are empty.
@@ -147,6 +181,7 @@ public final class JoinState {
      * @param holdMillis the time of its {@link JoinTimer.Kind#WATERMARK} timer, if the stage has event time
      * @param streamMillis the stream's progress when it arrived, so that it and all later events were sent after this
      * @param mark if there is one, the offset is stored with its bits inverted
+     * @param turn if there is one, the offset is stored with a high bit set
      * @param value as it was in the join's topic
      */
     public record HeldEvent(
@@ -156,30 +191,62 @@ public final class JoinState {
             long holdMillis,
             long streamMillis,
             Optional<SourceMark> mark,
+            Optional<Turn> turn,
             byte[] value) {
+        private static final long HAS_TURN = 1L << 62;
+
+        /** For a record that waits for its turn, before any join has seen it. */
+        public static HeldEvent of(Records records, int index, Optional<SourceMark> mark, Optional<Turn> turn) {
+            int start = records.valueStarts()[index];
+            return new HeldEvent(
+                    Envelope.sourceOf(records, index),
+                    records.offsets()[index],
+                    Envelope.timestampOf(records, index),
+                    WatermarkRule.NONE,
+                    WatermarkRule.NONE,
+                    mark,
+                    turn,
+                    Arrays.copyOfRange(
+                            records.data(),
+                            start + Envelope.headerBytes(records, index),
+                            start + records.valueLengths()[index]));
+        }
+
         private byte[] toBytes() {
             int markBytes = mark.isPresent() ? SourceMark.BYTES : 0;
-            ByteBuffer out = source.writeTo(
-                            ByteBuffer.allocate(SourceTime.BYTES + 4 * Long.BYTES + markBytes + value.length))
-                    .putLong(mark.isPresent() ? ~offset : offset)
+            Optional<byte[]> encoded = turn.map(Turn.FORMAT::encode);
+            int turnBytes = encoded.map(bytes -> Integer.BYTES + bytes.length).orElse(0);
+            long flagged = turn.isPresent() ? offset | HAS_TURN : offset;
+            ByteBuffer out = source.writeTo(ByteBuffer.allocate(
+                            SourceTime.BYTES + 4 * Long.BYTES + markBytes + turnBytes + value.length))
+                    .putLong(mark.isPresent() ? ~flagged : flagged)
                     .putLong(timestampMillis)
                     .putLong(holdMillis)
                     .putLong(streamMillis);
             mark.ifPresent(present -> present.writeTo(out));
+            encoded.ifPresent(bytes -> out.putInt(bytes.length).put(bytes));
             return out.put(value).array();
         }
 
         private static HeldEvent read(ByteBuffer in) {
             SourceTime source = SourceTime.readFrom(in);
             long stored = in.getLong();
+            long flagged = stored < 0 ? ~stored : stored;
             return new HeldEvent(
                     source,
-                    stored < 0 ? ~stored : stored,
+                    flagged & ~HAS_TURN,
                     in.getLong(),
                     in.getLong(),
                     in.getLong(),
                     stored < 0 ? Optional.of(SourceMark.readFrom(in)) : Optional.empty(),
+                    (flagged & HAS_TURN) != 0 ? Optional.of(readTurn(in)) : Optional.empty(),
                     rest(in));
+        }
+
+        private static Turn readTurn(ByteBuffer in) {
+            byte[] bytes = new byte[in.getInt()];
+            in.get(bytes);
+            return Turn.FORMAT.decode(bytes);
         }
     }
 
@@ -245,6 +312,11 @@ public final class JoinState {
 
     public static boolean includes(String stateName) {
         return stateName.startsWith(NAME_START);
+    }
+
+    /** Whether any stage behind a {@code keyBy} may have it, with or without a join. */
+    public static boolean isOfTurns(String stateName) {
+        return stateName.startsWith(WAITING.name());
     }
 
     private static byte[] rest(ByteBuffer in) {

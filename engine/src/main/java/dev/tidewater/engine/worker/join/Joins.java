@@ -21,6 +21,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -46,6 +47,7 @@ public final class Joins {
     /** For each join's stage, the time of day at which that load began. */
     private final long[] loadStartMillis;
 
+    private final BitSet takesTurns = new BitSet();
     private JobTopology topology;
     private @Nullable InputProgress running;
     private boolean wantsProgress = true;
@@ -67,6 +69,14 @@ public final class Joins {
 
     public void update(JobTopology latest) {
         topology = latest;
+        takesTurns.clear();
+        new StagesOnTheWay(
+                        job,
+                        stage -> !stage.broadcastTables().isEmpty()
+                                && orderOf(job.stages().indexOf(stage)).isEmpty())
+                .stream()
+                        .filter(stage -> topology.inputs().get(stage).state().takesTurns())
+                        .forEach(takesTurns::set);
         involved.stream()
                 .forEach(stage -> loadMillis[stage] =
                         isLoading(stage) ? Long.MAX_VALUE : Math.min(loadMillis[stage], clock.nowMillis()));
@@ -90,6 +100,29 @@ public final class Joins {
     /** Whether the job has a broadcast table, and its calls see that as of their own times. */
     public boolean timesLookups() {
         return !toLookups.isEmpty() && topology.has(Feature.BROADCAST_VERSIONS);
+    }
+
+    /** Whether the job's present feature level has it. */
+    public boolean has(Feature feature) {
+        return topology.has(feature);
+    }
+
+    /** Whether a stage is to hold records until their turns. That is of no use if an operator has said what all its lookups go by. */
+    public boolean takesTurns(int stage) {
+        return takesTurns.get(stage);
+    }
+
+    /** The later stages on the way to a lookup that a stage sends to. */
+    public List<Integer> receiversOfTurns(int stage) {
+        return toLookups.stream()
+                .filter(next -> job.sendersTo(job.stages().get(next))
+                        .contains(job.stages().get(stage)))
+                .boxed()
+                .toList();
+    }
+
+    public boolean hasEventTime(int stage) {
+        return job.hasEventTime(job.stages().get(stage));
     }
 
     public boolean leadsToLookups(int stage) {
@@ -169,7 +202,7 @@ public final class Joins {
         }
         TableLookup<?, ?> lookup = stage.tableLookup();
         if (lookup == null || KeyGroups.isCutBy(input.range().slice())) {
-            return progressOf(job.sendersTo(stage).stream().map(Stage::name).toList(), input);
+            return newSenderProgress(input);
         }
         return new JoinInput(
                 input,
@@ -274,6 +307,16 @@ public final class Joins {
 
     private InputState stateOf(Stage<?, ?> stage) {
         return topology.inputs().get(job.stages().indexOf(stage)).state();
+    }
+
+    /** Of all that send to a range's internal topic, whether or not it is on the way to a join. */
+    public SenderProgress newSenderProgress(InputQueue input) {
+        Stage<?, ?> stage = job.stages().get(topology.stageOf(input.range().partition()));
+        List<Integer> senders = job.sendersTo(stage).stream()
+                .flatMapToInt(sender -> topology.partitionsOf(job.stages().indexOf(sender)))
+                .boxed()
+                .toList();
+        return new SenderProgress(input, clock, senders);
     }
 
     private SenderProgress progressOf(List<String> senders, InputQueue input) {

@@ -6,6 +6,7 @@ import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.RangeWatermark;
 import dev.tidewater.engine.worker.input.InputQueue;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /** The progress of some of an internal topic's senders, as one range finds it in their marks. None of it is stored. */
 public final class SenderProgress implements InputProgress, Frontier.Reader {
@@ -13,6 +14,7 @@ public final class SenderProgress implements InputProgress, Frontier.Reader {
     private final ProgressClock clock;
     private final LowestMark marks;
     private final SteppedTime byOffset = new SteppedTime();
+    private LongUnaryOperator delay = millis -> millis;
 
     /** @param senders their partitions, as the job numbers them */
     SenderProgress(InputQueue input, ProgressClock clock, List<Integer> senders) {
@@ -35,15 +37,20 @@ public final class SenderProgress implements InputProgress, Frontier.Reader {
 
     @Override
     public long deliveredMillis() {
-        return byOffset.advanceTo(input.position());
+        return delay.applyAsLong(byOffset.advanceTo(input.position()));
+    }
+
+    /** Says that the senders' records may wait for their turns, and count as delivered only then. */
+    public void lagBehind(BehindHeld turns) {
+        delay = turns::delay;
     }
 
     /** The progress once the range has processed all that it has read. */
-    long readMillis() {
+    public long readMillis() {
         return marks.lowest();
     }
 
-    int slowestPartition() {
+    public int slowestPartition() {
         return marks.lowestPartition();
     }
 }

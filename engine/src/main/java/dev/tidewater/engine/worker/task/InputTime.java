@@ -5,10 +5,10 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.input.InputQueue;
-import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.worker.order.PassedTime;
 import dev.tidewater.engine.worker.order.StartedCalls;
+import dev.tidewater.engine.worker.order.TableGate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -33,7 +33,7 @@ public final class InputTime {
             TaskContext taskContext,
             Stage<?, ?> stage,
             @Nullable InputClock clock,
-            @Nullable InputProgress progress,
+            TableGate tables,
             @Nullable RangeTimers timers,
             CallWindow window) {
         this.taskContext = taskContext;
@@ -43,9 +43,12 @@ public final class InputTime {
         this.hasNoCalls = window::isEmpty;
         this.timers = timers;
         this.hasJobsTimers = stage.hasJobsTimers();
+        if (clock != null && stage.isInternal()) {
+            tables.newDelay().ifPresent(clock::lagBehind);
+        }
         Stages stages = taskContext.stages();
         this.passed = clock != null && taskContext.inputClocks().sendsMarks(stage)
-                ? new PassedTime(clock, stages.clock(), stages.joins().clock(), stage.isInternal() ? progress : null)
+                ? new PassedTime(clock, stages.clock())
                 : null;
     }
 
@@ -108,9 +111,6 @@ public final class InputTime {
         }
         Duration interval = taskContext.termContext().settings().tickInterval();
         clock.tick(interval, loop.nanos());
-        if (passed != null) {
-            passed.tick(interval);
-        }
         wakeWhenDueWithin(interval);
     }
 

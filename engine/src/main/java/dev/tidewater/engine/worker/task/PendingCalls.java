@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,9 @@ final class PendingCalls {
     private final @Nullable RangeTimers timers;
     private final ServiceRequests services;
     private final boolean isKeyed;
+
+    /** Says how much of the input's watermark may be acted on. */
+    private final LongUnaryOperator cap;
 
     /** Timers are found late and go first, so they must not depend on what the events behind them leave. */
     final RunAheadBudget.Share eventShare;
@@ -66,7 +70,8 @@ final class PendingCalls {
     private long frozenWatermark;
     private DueTimes frozenTimes = DueTimes.NONE;
 
-    PendingCalls(TaskContext taskContext, RangeInput input, @Nullable RangeTimers timers) {
+    PendingCalls(TaskContext taskContext, RangeInput input, @Nullable RangeTimers timers, LongUnaryOperator cap) {
+        this.cap = cap;
         this.input = input;
         this.timers = timers;
         this.services = taskContext.services();
@@ -97,7 +102,7 @@ final class PendingCalls {
 
     /** Event-time timers up to this go before the next event. */
     long watermark() {
-        return processingTimers > 0 ? frozenWatermark : input.watermark();
+        return processingTimers > 0 ? frozenWatermark : cap.applyAsLong(input.watermark());
     }
 
     /** Processing-time timers up to these go before the next event. Null while no call is pending that they could overtake. */

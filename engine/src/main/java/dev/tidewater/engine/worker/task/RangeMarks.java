@@ -45,10 +45,8 @@ public final class RangeMarks {
 
     /** Nothing that it emits from now on will have a timestamp at or before this, unless the job asks for it. */
     public long firedThrough() {
-        return ProposedWatermark.orNone(
-                timers == null
-                        ? position.watermark()
-                        : timers.firedThrough(position.isStopped() ? position.watermark() : calls.watermark()));
+        long watermark = position.isStopped() ? position.watermark() : calls.watermark();
+        return ProposedWatermark.orNone(timers == null ? watermark : timers.firedThrough(watermark));
     }
 
     /** As {@link #firedThrough}, for a mark that may be sent. */
@@ -56,6 +54,13 @@ public final class RangeMarks {
         long mark = firedThrough();
         markedThrough = Math.max(markedThrough, mark);
         return mark;
+    }
+
+    /** Whether no timer that its watermark has passed is left, apart from those with which a join keeps its marks behind its events. */
+    public boolean hasFiredAll() {
+        return timers == null
+                || timers.followsTable()
+                || firedThrough() >= ProposedWatermark.orNone(position.watermark());
     }
 
     /** Marks of earlier stages that are lower than this would make no difference to its timers or its reads. */

@@ -18,6 +18,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.UnreadTime;
 import dev.tidewater.engine.protocol.VerdictReport;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
@@ -38,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,8 @@ public final class RangeTask implements Participant {
             Checkpoint closing,
             Optional<Long> fencedNanos,
             List<PendingOutputs> pendingOutputs,
-            List<Ancestor> ancestors) {}
+            List<Ancestor> ancestors,
+            Optional<BroadcastPast> detailedPast) {}
 
     private enum Phase {
         WAITING,
@@ -160,7 +163,8 @@ public final class RangeTask implements Participant {
                             .startOf(grant.epoch(), grant.range(), closings)
                             .withRequestMillis(0),
                     closings,
-                    handed);
+                    handed,
+                    detailedPastOf(closings, handovers));
         }
     }
 
@@ -256,6 +260,8 @@ public final class RangeTask implements Participant {
                 ancestors = processor().state().ancestry().handOn();
             }
         }
+        Optional<BroadcastPast> detailedPast =
+                closing.broadcastPast().flatMap(processor().tables()::inDetail);
         grant.successors().stream()
                 .flatMap(successor -> successor.address().stream())
                 .distinct()
@@ -269,7 +275,8 @@ public final class RangeTask implements Participant {
                                         closing,
                                         taskContext.services().fences().sinceMillis(grant.range()),
                                         pending,
-                                        ancestors)));
+                                        ancestors,
+                                        detailedPast)));
     }
 
     /** The controller has no more use for it. */
@@ -413,7 +420,22 @@ public final class RangeTask implements Participant {
                 taskContext.services().fences().boundMillis(range()));
     }
 
-    private void begin(Checkpoint start, List<Checkpoint> closings, Function<Epoch, List<Ancestor>> handed) {
+    /** Empty unless a handover says more than the closings do. */
+    private Optional<BroadcastPast> detailedPastOf(List<Checkpoint> closings, Map<Epoch, Handed> handovers) {
+        List<Checkpoint> detailed = closings.stream()
+                .map(closing -> Optional.ofNullable(handovers.get(closing.epoch()))
+                        .flatMap(Handed::detailedPast)
+                        .map(past -> closing.withBroadcastPast(Optional.of(past)))
+                        .orElse(closing))
+                .toList();
+        return detailed.equals(closings) ? Optional.empty() : BroadcastPast.inherit(range().slice(), detailed);
+    }
+
+    private void begin(
+            Checkpoint start,
+            List<Checkpoint> closings,
+            Function<Epoch, List<Ancestor>> handed,
+            Optional<BroadcastPast> detailedPast) {
         if (!start.source().leads().isEmpty()) {
             witness(CoverageMark.JOINED_AT_DIFFERENT_OFFSETS);
         }
@@ -432,7 +454,13 @@ public final class RangeTask implements Participant {
                 .joins()
                 .newProgress(queues, start, taskContext.stages().order());
         RangeInput all = merged == null ? input : merged;
-        RangeLookups lookups = taskContext.stages().newLookups(start, progress);
+        RangeLookups lookups = taskContext
+                .stages()
+                .newLookups(
+                        start.withBroadcastPast(detailedPast.or(start::broadcastPast)),
+                        taskContext.inputs().layout(),
+                        queues,
+                        progress);
         InputClock clock = InputTime.newClock(taskContext, queues);
         startSources(
                 start,
@@ -448,7 +476,14 @@ public final class RangeTask implements Participant {
                 frozenCopies,
                 taskContext.committer()::restateSoon);
         processor = new RangeProcessor(
-                taskContext, start, new RangePosition(input, all), state, termHold, clock, progress, lookups);
+                taskContext,
+                start,
+                new RangePosition(input, all, lookups == null ? UnaryOperator.identity() : lookups.turns()::capAsRead),
+                state,
+                termHold,
+                clock,
+                progress,
+                lookups);
         phase = Phase.OPEN;
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.timers;
 
-import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
@@ -79,12 +78,16 @@ final class KeyGroupTimers {
     /** Up to this time, the first timer that is not shown may be of any size. */
     private OptionalLong admittedMillis = OptionalLong.empty();
 
-    KeyGroupTimers(StateBackend backend, int grain, Timer.Domain domain, TimerFilter filter) {
+    KeyGroupTimers(StateBackend backend, int grain, KeyedTimer.Line line, TimerFilter filter) {
         this.filter = filter;
         this.backend = backend;
         this.key = KeyGroups.keyOf(grain);
-        this.horizon = KeyedTimer.boundBefore(domain);
+        this.horizon = KeyedTimer.boundBefore(line);
         this.end = CellNames.endOfState(horizon);
+    }
+
+    void assumeNone() {
+        horizon = end;
     }
 
     long earliestMillis() {

@@ -15,6 +15,7 @@ public enum TimerFilter {
     AFTER_INPUT;
 
     public boolean takes(byte[] name, int nameLength, Optional<TimerHold> value) {
-        return this == ALL || (this == PROMPT) == (value.equals(TimerHold.DUE_WHEN_SET) || KeyedTimer.isEngines(name, nameLength));
+        return this == ALL
+                || (this == PROMPT) == (value.equals(TimerHold.DUE_WHEN_SET) || KeyedTimer.isEngines(name, nameLength));
     }
 }

@@ -1,16 +1,16 @@
 package dev.tidewater.engine.worker.commit;
 
-import dev.tidewater.engine.worker.cache.CacheBudget;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.api.Codecs;
-import java.util.HashMap;
+import dev.tidewater.engine.worker.cache.CacheBudget;
 import dev.tidewater.engine.worker.state.KeyHandle;
+import dev.tidewater.engine.worker.state.StateBackend;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import dev.tidewater.engine.worker.state.StateBackend;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class TouchedKeysTest {
     @Test
