@@ -5,6 +5,7 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values in an internal topic. The first byte says which kind, and so is also their version.
@@ -24,6 +26,9 @@ import java.util.Optional;
  * 5, timestamp, a {@link PartialAggregate}
  * 6, as 1, with a {@link SourceMark} before the value
  * 7, as 3, with the same
+ * 8, as 3, with the length and the bytes of a {@link Turn} after the source time
+ * 9, as 7, with the same
+ * 10, {@link TurnMarks}: the length and the bytes of the steps, the same of the watermarks, and the progress; both as in 4
  * 11, as 4, with times of day up to which the senders have processed the job's input
  * </pre>
  *
@@ -41,6 +46,10 @@ public final class Envelope {
     private static final byte PARTIAL = 5;
     private static final byte MARKED_EVENT = 6;
     private static final byte MARKED_SOURCED_EVENT = 7;
+    private static final byte EVENT_IN_TURN = 8;
+    private static final byte MARKED_EVENT_IN_TURN = 9;
+    private static final byte TURN_MARKS = 10;
+    private static final int TURN_AT = HEADER_BYTES + SourceTime.BYTES + Integer.BYTES;
     private static final byte INPUT_TIMES = 11;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
@@ -71,26 +80,58 @@ public final class Envelope {
                 .array();
     }
 
-    /** @param event as {@link #ofEvent} has made it */
+    /**
+     * @param event as {@link #ofEvent} has made it, with a source time
+     * @param turn in {@link Turn#FORMAT}
+     */
+    public static byte[] withTurn(byte[] event, byte[] turn) {
+        if (event[0] != SOURCED_EVENT) {
+            throw new IllegalArgumentException("an envelope of kind " + event[0] + " cannot take a turn");
+        }
+        int header = headerBytes(event);
+        return ByteBuffer.allocate(event.length + Integer.BYTES + turn.length)
+                .put(event, 0, header)
+                .putInt(turn.length)
+                .put(turn)
+                .put(event, header, event.length - header)
+                .put(0, EVENT_IN_TURN)
+                .array();
+    }
+
+    /** @param event as {@link #ofEvent} or {@link #withTurn} has made it */
     public static byte[] withSourceMark(byte[] event, SourceMark mark) {
         int header = headerBytes(event);
+        byte kind = switch (event[0]) {
+            case EVENT -> MARKED_EVENT;
+            case EVENT_IN_TURN -> MARKED_EVENT_IN_TURN;
+            default -> MARKED_SOURCED_EVENT;
+        };
         ByteBuffer out = ByteBuffer.allocate(event.length + SourceMark.BYTES);
         return mark.writeTo(out.put(event, 0, header))
                 .put(event, header, event.length - header)
-                .put(0, event[0] == EVENT ? MARKED_EVENT : MARKED_SOURCED_EVENT)
+                .put(0, kind)
                 .array();
     }
 
     public static byte[] ofProgress(List<RangeWatermark> marks) {
-        return packed(PROGRESS, marks);
+        return writeDensely(marks, new ByteWriter(16 + 6 * marks.size()).writeByte(PROGRESS));
     }
 
     public static byte[] ofInputTimes(List<RangeWatermark> marks) {
-        return packed(INPUT_TIMES, marks);
+        return writeDensely(marks, new ByteWriter(16 + 6 * marks.size()).writeByte(INPUT_TIMES));
     }
 
-    private static byte[] packed(byte kind, List<RangeWatermark> marks) {
-        ByteWriter out = new ByteWriter(16 + 6 * marks.size()).writeByte(kind);
+    public static byte[] of(TurnMarks marks) {
+        byte[] steps = marks.steps().isEmpty()
+                ? new byte[0]
+                : TurnMarks.Steps.FORMAT.encode(new TurnMarks.Steps(marks.steps()));
+        byte[] watermarks = writeDensely(
+                marks.watermarks(), new ByteWriter(16 + 6 * marks.watermarks().size()));
+        ByteWriter out = new ByteWriter(32 + steps.length + 2 * watermarks.length).writeByte(TURN_MARKS);
+        return writeDensely(marks.progress(), out.writeSized(steps).writeSized(watermarks));
+    }
+
+    private static byte[] writeDensely(List<RangeWatermark> marks, ByteWriter out) {
         long previous = 0;
         for (RangeWatermark mark : marks) {
             Range range = mark.range();
@@ -132,20 +173,39 @@ public final class Envelope {
         if (length < HEADER_BYTES) {
             return 0;
         }
-        int header = switch (bytes[start]) {
+        long header = switch (bytes[start]) {
             case EVENT, PARTIAL -> HEADER_BYTES;
             case SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES;
             case MARKED_EVENT -> HEADER_BYTES + SourceMark.BYTES;
             case MARKED_SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES + SourceMark.BYTES;
+            case EVENT_IN_TURN -> turnEnd(bytes, start, length);
+            case MARKED_EVENT_IN_TURN -> turnEnd(bytes, start, length) + SourceMark.BYTES;
             default -> 0;
         };
-        return length >= header ? header : 0;
+        return length >= header ? (int) header : 0;
+    }
+
+    private static long turnEnd(byte[] bytes, int start, int length) {
+        return length < TURN_AT
+                ? TURN_AT
+                : TURN_AT + Integer.toUnsignedLong(ByteBuffer.wrap(bytes).getInt(start + TURN_AT - Integer.BYTES));
+    }
+
+    /** The bytes of a record's {@link Turn}, or null if it has none. */
+    public static @Nullable ByteBuffer turnOf(Records records, int index) {
+        if (!holdsEvent(records, index)
+                || (kindOf(records, index) != EVENT_IN_TURN && kindOf(records, index) != MARKED_EVENT_IN_TURN)) {
+            return null;
+        }
+        int start = records.valueStarts()[index];
+        int end = (int) turnEnd(records.data(), start, records.valueLengths()[index]);
+        return ByteBuffer.wrap(records.data(), start + TURN_AT, end - TURN_AT);
     }
 
     /** For a record that holds an event. */
     public static Optional<SourceMark> sourceMarkOf(Records records, int index) {
         byte kind = kindOf(records, index);
-        if (kind != MARKED_EVENT && kind != MARKED_SOURCED_EVENT) {
+        if (kind != MARKED_EVENT && kind != MARKED_SOURCED_EVENT && kind != MARKED_EVENT_IN_TURN) {
             return Optional.empty();
         }
         int start = records.valueStarts()[index] + headerBytes(records, index) - SourceMark.BYTES;
@@ -173,14 +233,18 @@ public final class Envelope {
     }
 
     public static boolean holdsProgress(Records records, int index) {
-        return holdsPacked(PROGRESS, records, index);
+        return hasNoKeyAndIs(PROGRESS, records, index);
+    }
+
+    public static boolean holdsTurnMarks(Records records, int index) {
+        return hasNoKeyAndIs(TURN_MARKS, records, index);
     }
 
     static boolean holdsInputTimes(Records records, int index) {
-        return holdsPacked(INPUT_TIMES, records, index);
+        return hasNoKeyAndIs(INPUT_TIMES, records, index);
     }
 
-    private static boolean holdsPacked(byte kind, Records records, int index) {
+    private static boolean hasNoKeyAndIs(byte kind, Records records, int index) {
         return records.keyLengths()[index] < 0 && records.valueLengths()[index] > 0 && kindOf(records, index) == kind;
     }
 
@@ -207,8 +271,26 @@ public final class Envelope {
     }
 
     static List<RangeWatermark> progressOf(Records records, int index) {
-        ByteReader in =
-                new ByteReader(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
+        return readDensely(afterKind(records, index));
+    }
+
+    static TurnMarks turnMarksOf(Records records, int index) {
+        ByteReader in = afterKind(records, index);
+        byte[] steps = in.readSized();
+        byte[] watermarks = in.readSized();
+        return new TurnMarks(
+                steps.length == 0
+                        ? List.of()
+                        : TurnMarks.Steps.FORMAT.decode(steps).steps(),
+                readDensely(new ByteReader(watermarks, 0, watermarks.length)),
+                readDensely(in));
+    }
+
+    private static ByteReader afterKind(Records records, int index) {
+        return new ByteReader(records.data(), records.valueStarts()[index] + 1, records.valueLengths()[index] - 1);
+    }
+
+    private static List<RangeWatermark> readDensely(ByteReader in) {
         List<RangeWatermark> marks = new ArrayList<>();
         long millis = 0;
         while (in.remaining() > 0) {

@@ -10,7 +10,6 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.protocol.Remedy;
@@ -90,15 +89,11 @@ class BroadcastStagesTest {
         "WINDOW, PAUSE", "KEY_BY_AND_WINDOW, PAUSE", "WINDOW_AND_KEY_BY, PAUSE",
         "WINDOW, FAILOVER", "KEY_BY_AND_WINDOW, FAILOVER", "WINDOW_AND_KEY_BY, FAILOVER"
     })
-    void aWindowInABacklogSeesNoOlderRowsThanInCalm(Shape shape, StagedPrices.Outage outage) {
+    void aWindowInABacklogSeesTheRowsOfCalm(Shape shape, StagedPrices.Outage outage) {
         List<Long> calm = resultsOf(shape, StagedPrices.Outage.NONE);
 
         assertThat(calm.stream().distinct()).hasSizeGreaterThan(8);
-        List<Long> results = resultsOf(shape, outage);
-        assertThat(results)
-                .isSorted()
-                .zipSatisfy(calm, (row, inCalm) -> assertThat(row).isGreaterThanOrEqualTo(inCalm));
-        KnownBug.expectFailure("KN4b", "60L", () -> assertThat(results).isEqualTo(calm));
+        assertThat(resultsOf(shape, outage)).isEqualTo(calm);
     }
 
     private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage) {
@@ -123,11 +118,21 @@ class BroadcastStagesTest {
     }
 
     @Test
-    void aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked() {
+    void oneKeysEventsFromDifferentPartitionsTakeTurnsThoughTheyAreFarApart() {
         Staged job = sendThroughTwoPartitions(onTwoPartitions(Shape.KEY_BY), 20, "ann", "ann");
 
         assertThat(job.problems()).isEmpty();
-        assertThat(job.counts()).hasSize(4).isSorted().startsWith(1L).endsWith(2L, 2L);
+        assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);
+    }
+
+    @Test
+    void atLevelTwoAKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked() {
+        Staged job = new Staged(Shape.KEY_BY);
+        job.cluster.pinFeatureLevel(2);
+        sendThroughTwoPartitions(onTwoPartitions(job), 20, "ann", "ann");
+
+        assertThat(job.problems()).isEmpty();
+        assertThat(job.counts()).containsExactly(1L, 2L, 2L, 2L);
     }
 
     @ParameterizedTest
@@ -177,8 +182,7 @@ class BroadcastStagesTest {
     void oneKeysEventsFromDifferentPartitionsEachSeeTheRowsOfTheirOwnTimes() {
         Staged job = sendThroughTwoPartitions(onTwoPartitions(Shape.KEY_BY), 3, "ann", "ann");
 
-        KnownBug.expectFailure(
-                "KN4a", "[1L, 2L, 2L, 2L]", () -> assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L));
+        assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);
     }
 
     @Test
@@ -209,7 +213,7 @@ class BroadcastStagesTest {
             job.price("key", "2");
         });
 
-        KnownBug.expectFailure("KN4b", "[2L]", () -> assertThat(job.counts()).containsExactly(1L));
+        assertThat(job.counts()).containsExactly(1L);
     }
 
     @Test
@@ -259,7 +263,10 @@ class BroadcastStagesTest {
     }
 
     private static Staged onTwoPartitions(Shape shape) {
-        Staged job = new Staged(shape);
+        return onTwoPartitions(new Staged(shape));
+    }
+
+    private static Staged onTwoPartitions(Staged job) {
         job.cluster.kafka().grow(StagedCounts.INPUT, 2);
         job.startOneWorker();
         return job;

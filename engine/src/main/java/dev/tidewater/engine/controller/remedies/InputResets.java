@@ -84,7 +84,13 @@ final class InputResets {
 
     /** Is good only until the next decision. */
     InputState.Reset of(int partition, long from, long until, long to) {
-        return new InputState.Reset(partition, new Epoch(state.nextEpoch()), from, until, to);
+        return new InputState.Reset(
+                partition,
+                new Epoch(state.nextEpoch()),
+                from,
+                until,
+                to,
+                context.ports().loop().wallMillis());
     }
 
     /**
@@ -131,6 +137,7 @@ final class InputResets {
                         .toList(),
                 before.countsKnownUpTo(),
                 before.countUsedByAll(),
+                before.takesTurns(),
                 rewound(before.past(), resets).ifAny(),
                 before.pendingCuts().stream()
                         .map(cut -> rewound(cut, resets, GrowthCut::withEndOf))

@@ -4,6 +4,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
@@ -185,8 +186,8 @@ public final class TimerChanges implements Timers {
     @Override
     public void set(Timer timer) {
         changes.put(usable(timer), true);
-        if (timer.domain() == Timer.Domain.PROCESSING_TIME
-                && stage.hasJobsTimers()
+        if (stage.hasJobsTimers()
+                && KeyedTimer.Line.of(timer) == KeyedTimer.Line.PROCESSING_TIME
                 && timer.atMillis() <= Math.max(clock.nowMillis(), leastNowMillis)) {
             dueWhenSet.add(timer);
         }
@@ -199,7 +200,9 @@ public final class TimerChanges implements Timers {
 
     private Timer usable(Timer timer) {
         checkThread.run();
-        if (stage.onTimer() == null && stage.tableLookup() == null) {
+        if (stage.onTimer() == null
+                && stage.tableLookup() == null
+                && KeyedTimer.Line.of(timer) != KeyedTimer.Line.TURNS) {
             throw new IllegalStateException("stage " + stage.name() + " uses a timer but has no onTimer(...)");
         }
         if (timer.domain() == Timer.Domain.EVENT_TIME && !hasEventTime) {

@@ -6,12 +6,15 @@ import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.LowestMark;
 import dev.tidewater.engine.time.RangeWatermark;
 import dev.tidewater.engine.time.TimeOfDay;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.SteppedTime;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time of day up to which one range has processed the job's input. A job's timer in processing time fires when this clock passes it.
@@ -23,7 +26,7 @@ import java.util.function.IntFunction;
  * <p>For example, a worker comes back at 12:00:25 and finds a timer that fell due at 12:00:15. It asks, and the partition ends at offset 900.
  * The events before 900 run first, and may cancel the timer. The timer goes before the event at 900.
  *
- * <p>A source that cannot be read holds the clock for {@link #PATIENCE}, and no longer.
+ * <p>A source that cannot be read, or a held record that does not go on, holds the clock for {@link #PATIENCE}, and no longer.
  */
 public final class InputClock implements Frontier.InputTimes {
     public static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -64,6 +67,13 @@ public final class InputClock implements Frontier.InputTimes {
     private final TimeOfDay clock;
     private final Runnable wake;
 
+    /** Null if it holds no records. */
+    private @Nullable LongUnaryOperator behindHeld;
+
+    private long releasedMillis = WatermarkRule.NONE;
+    private long passedMillis = WatermarkRule.NONE;
+    private long heldNanos;
+
     /** @param queues the range's sources, with its own partition first */
     public InputClock(List<InputQueue> queues, Ends ends, TimeOfDay clock, Runnable wake) {
         this.sources = queues.stream().map(Source::new).toList();
@@ -73,8 +83,29 @@ public final class InputClock implements Frontier.InputTimes {
         this.wake = wake;
     }
 
+    /**
+     * Says that records may leave the input and wait in the state, for a table or for their turns.
+     *
+     * @param delay gives each time back once the records that were held before it have gone on
+     */
+    public void lagBehind(LongUnaryOperator delay) {
+        behindHeld = delay;
+    }
+
     /** At the head of the input. */
     public long millis() {
+        long reached = reachedMillis();
+        if (behindHeld != null && passedMillis < reached) {
+            long released = behindHeld.applyAsLong(reached);
+            heldNanos = released > releasedMillis ? 0 : heldNanos;
+            releasedMillis = released;
+            // Records are held for as long as a table cannot be read, and timers must not be.
+            passedMillis = heldNanos < PATIENCE.toNanos() ? Math.max(passedMillis, released) : reached;
+        }
+        return behindHeld == null ? reached : passedMillis;
+    }
+
+    private long reachedMillis() {
         long lowest = Long.MAX_VALUE;
         for (int i = 0; i < sources.size(); i++) {
             Source source = sources.get(i);
@@ -85,6 +116,10 @@ public final class InputClock implements Frontier.InputTimes {
 
     /** Before a record that has been read. Its other sources count as they are now. */
     long millisAt(int partition, long offset) {
+        if (behindHeld != null) {
+            // Nobody knows yet which of the records before it will be held.
+            return millis();
+        }
         long lowest = Long.MAX_VALUE;
         for (int i = 0; i < sources.size(); i++) {
             Source source = sources.get(i);
@@ -131,6 +166,7 @@ public final class InputClock implements Frontier.InputTimes {
 
     /** Trouble is counted in ticks, so that a pause of this worker is not taken for an outage of Kafka. */
     public void tick(Duration interval, long nowNanos) {
+        heldNanos += millis() < reachedMillis() ? interval.toNanos() : 0;
         for (Source source : sources) {
             source.unreadableNanos = isUnreadable(source, nowNanos) ? source.unreadableNanos + interval.toNanos() : 0;
             source.lastReadOffset = source.queue.readOffset();

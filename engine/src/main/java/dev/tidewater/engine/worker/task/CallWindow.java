@@ -108,7 +108,7 @@ final class CallWindow implements StartedCalls {
         this.foresight = timers == null || lookups != null ? null : new TimerForesight(timers, keys);
         this.clock = clock;
         this.keys = keys;
-        this.calls = new PendingCalls(taskContext, input, timers);
+        this.calls = new PendingCalls(taskContext, input, timers, tables::cap);
         this.runner = new CallRunner(
                 taskContext,
                 backend,
@@ -163,7 +163,7 @@ final class CallWindow implements StartedCalls {
             return takeTurn(pending, hot);
         }
         InputBatch batch = input.headBatch();
-        Watermark watermark = keys.watermarkForEventOf(key, input.lazyWatermark());
+        Watermark watermark = keys.watermarkForEventOf(key, tables.headWatermark());
         if (input.headAwaitsJudgement()) {
             running.markJudging(spare);
         }
@@ -430,7 +430,7 @@ final class CallWindow implements StartedCalls {
         if (calls.hasProcessingTimers()) {
             timers.lookAhead(times, taker);
         } else {
-            timers.lookAheadInEventTime(input.readWatermark(), taker);
+            timers.lookAheadInEventTime(tables.readWatermark(), taker);
         }
         if (foresight != null && foresight.isInUse() && domain == Timer.Domain.EVENT_TIME) {
             for (PendingCall event : calls.events()) {

@@ -1,13 +1,17 @@
 package dev.tidewater.engine.worker.task;
 
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
+import dev.tidewater.engine.worker.broadcast.TurnOrder;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.Stages;
@@ -93,8 +97,23 @@ public final class RangeProcessor {
         this.state = state;
         this.backend = state.backend();
         ChangedCells changes = new ChangedCells(backend, taskContext.draft());
-        this.timers = stages.layout().hasTimers(partition) || join != null
-                ? new RangeTimers(taskContext, start.range().slice(), backend, changes, join)
+        boolean hasOwnTimers = stages.layout().hasTimers(partition) || join != null;
+        boolean holdsRecords =
+                start.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
+        Optional<TurnOrder> turns =
+                Optional.ofNullable(lookups).flatMap(it -> it.turns().order());
+        this.timers = hasOwnTimers
+                        || holdsRecords
+                        || (turns.isPresent()
+                                && !KeyGroups.isCutBy(start.range().slice()))
+                ? new RangeTimers(
+                        taskContext,
+                        start.range().slice(),
+                        backend,
+                        changes,
+                        join,
+                        hasOwnTimers,
+                        turns.orElse(TurnOrder.atOnce(holdsRecords)))
                 : null;
         this.keys = new RangeKeys(call, backend, taskContext.inputs().layout(), start);
         this.placement = taskContext.inputs().placementOf(call.stage(), partition);
@@ -112,10 +131,14 @@ public final class RangeProcessor {
         Hold growth = () -> position.home().isBlocked() ? Wait.INPUT : null;
         List<Hold> holds = List.of(termHold, failures::waitsForSchemas, growth, tables);
         this.sequencer = new Sequencer(input, timers, clock, window, tables, holds, failures::waitsForRetry);
-        this.inputTime = new InputTime(taskContext, call.stage(), inputClock, progress, timers, window);
+        this.inputTime = new InputTime(taskContext, call.stage(), inputClock, tables, timers, window);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.reporter = new RangeReporter(
                 taskContext, position, state, checkpoints, marks, sequencer, tables, failures, window, inputTime, load);
+    }
+
+    public Range range() {
+        return input.range();
     }
 
     public RangeState state() {
@@ -184,6 +207,7 @@ public final class RangeProcessor {
         if (tables.tickRecorder(checkpoints.sealed())) {
             committer.commitSoon();
         }
+        tables.tickTurns(marks::firedThrough);
         reporter.measureLoad();
         if (timers != null) {
             tables.tickJoin(timers);

@@ -9,6 +9,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of one partition's records, for one range. Records that arrived between the same two ends share a window, which is found once. */
@@ -22,6 +23,10 @@ final class SourceWindows {
     private final boolean needsCuts;
     private final LongSupplier position;
     private final LongSupplier inheritedMillis;
+
+    /** For an offset, the time before which a reset has made ticks void. */
+    private final LongUnaryOperator ticksCountFrom;
+
     private final SeenEnds ends = new SeenEnds();
 
     /** They are as many as the records that the range has read and not processed, at most. */
@@ -39,7 +44,9 @@ final class SourceWindows {
             Partition partition,
             boolean needsCuts,
             LongSupplier position,
-            LongSupplier inheritedMillis) {
+            LongSupplier inheritedMillis,
+            LongUnaryOperator ticksCountFrom) {
+        this.ticksCountFrom = ticksCountFrom;
         this.order = order;
         this.partition = partition;
         this.needsCuts = needsCuts;
@@ -106,15 +113,17 @@ final class SourceWindows {
             return;
         }
         isSearching = true;
-        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, lastPage, found -> {
-            isSearching = false;
-            lastPage = found.page();
-            WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
-            RecordWindow window = own.narrowedBy(needsCuts ? ticks : ticks.withoutCuts());
-            order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
-            add(offset, Math.min(own.untilOffset(), ticks.untilOffset()), window);
-            order.wake().run();
-        });
+        TickSearch.run(
+                order.ticks(), partition, offset, leaderEpoch, ticksCountFrom.applyAsLong(offset), lastPage, found -> {
+                    isSearching = false;
+                    lastPage = found.page();
+                    WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
+                    RecordWindow window = own.narrowedBy(needsCuts ? ticks : ticks.withoutCuts());
+                    order.coverage()
+                            .saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
+                    add(offset, Math.min(own.untilOffset(), ticks.untilOffset()), window);
+                    order.wake().run();
+                });
     }
 
     /** Null until the cut has been confirmed. */

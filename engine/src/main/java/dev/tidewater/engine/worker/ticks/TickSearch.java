@@ -24,6 +24,7 @@ final class TickSearch {
     private final Partition partition;
     private final long offset;
     private final int leaderEpoch;
+    private final long fromMillis;
     private final Consumer<Found> then;
     private boolean isExtentFresh;
 
@@ -33,7 +34,9 @@ final class TickSearch {
     private long having;
     private long stride;
 
-    private TickSearch(TickPages pages, Partition partition, long offset, int leaderEpoch, Consumer<Found> then) {
+    private TickSearch(
+            TickPages pages, Partition partition, long offset, int leaderEpoch, long fromMillis, Consumer<Found> then) {
+        this.fromMillis = fromMillis;
         this.pages = pages;
         this.partition = partition;
         this.offset = offset;
@@ -41,10 +44,20 @@ final class TickSearch {
         this.then = then;
     }
 
-    /** Answers once, and at once if all the pages that it needs are at hand. */
+    /**
+     * Answers once, and at once if all the pages that it needs are at hand.
+     *
+     * @param fromMillis earlier ticks are void
+     */
     static void run(
-            TickPages pages, Partition partition, long offset, int leaderEpoch, long fromPage, Consumer<Found> then) {
-        TickSearch search = new TickSearch(pages, partition, offset, leaderEpoch, then);
+            TickPages pages,
+            Partition partition,
+            long offset,
+            int leaderEpoch,
+            long fromMillis,
+            long fromPage,
+            Consumer<Found> then) {
+        TickSearch search = new TickSearch(pages, partition, offset, leaderEpoch, fromMillis, then);
         if (fromPage == FROM_THE_END) {
             search.beginAfresh();
         } else {
@@ -71,13 +84,18 @@ final class TickSearch {
         }
         long page = Math.clamp(wish, lacking + 1, having - 1);
         pages.page(page, ticks -> {
-            boolean has = ticks.stream().anyMatch(tick -> tick.has(partition, offset, leaderEpoch));
+            boolean has =
+                    ticks.stream().filter(this::counts).anyMatch(tick -> tick.has(partition, offset, leaderEpoch));
             having = has ? page : having;
             lacking = has ? lacking : page;
             long step = Math.min(stride, (having - lacking) / 2);
             stride = Math.min(2 * stride, Integer.MAX_VALUE);
             probe(has ? page - step : page + step);
         });
+    }
+
+    private boolean counts(Tick tick) {
+        return tick.askedMillis() >= fromMillis;
     }
 
     private void onBoundary() {
@@ -95,7 +113,7 @@ final class TickSearch {
             return;
         }
         pages.page(page, ticks -> {
-            found.addAll(ticks);
+            ticks.stream().filter(this::counts).forEach(found::add);
             collect(page + 1, last, found);
         });
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.timers;
 
-import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.time.KeyedTimer;
@@ -37,7 +36,7 @@ public final class TimerQueue {
     public TimerQueue(
             StateBackend backend,
             Slice slice,
-            Timer.Domain domain,
+            KeyedTimer.Line line,
             TimerFilter filter,
             TimeOfDay clock,
             Runnable wake) {
@@ -47,13 +46,21 @@ public final class TimerQueue {
         }
         this.firstGrain = KeyGroups.of(slice.from());
         this.grains = IntStream.range(firstGrain, KeyGroups.of(slice.until()))
-                .mapToObj(grain -> new KeyGroupTimers(backend, grain, domain, filter))
+                .mapToObj(grain -> new KeyGroupTimers(backend, grain, line, filter))
                 .toArray(KeyGroupTimers[]::new);
         this.clock = clock;
         this.wake = wake;
         this.earliestMillis = new long[grains.length];
         this.unshownMillis = new long[grains.length];
         IntStream.range(0, grains.length).forEach(this::reorder);
+    }
+
+    /** Spares a new queue its loads, if the range is known to have no such timers. */
+    public void assumeNone() {
+        for (int index = 0; index < grains.length; index++) {
+            grains[index].assumeNone();
+            reorder(index);
+        }
     }
 
     /** No timer is before this time. It may be far too early, until {@link #firstDue} has looked. */

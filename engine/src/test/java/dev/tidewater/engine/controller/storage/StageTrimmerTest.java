@@ -100,7 +100,7 @@ class StageTrimmerTest {
 
     @Test
     void nothingGoesByAnOffsetFromBeforeAReset() {
-        InputState.Reset reset = new InputState.Reset(0, new Epoch(2), 0, Long.MAX_VALUE, 0);
+        InputState.Reset reset = new InputState.Reset(0, new Epoch(2), 0, Long.MAX_VALUE, 0, 0);
         JobTopology layout = LAYOUT.with(1, new InputState(TopicId.UNKNOWN, List.of(), List.of(), List.of(reset)));
         trimmer.trimIfDue(layout, List.of(at(1, Slice.ALL, 100)), List.of(), _ -> 0);
         assertThat(trims).isEmpty();

@@ -106,7 +106,7 @@ class TimerQueueTest {
         RangeCache cache = new RangeCache(
                 new CacheBudget(1 << 20), (query, _, _, then) -> loads.add(() -> then.accept(answer(old, query))));
         TimerQueue queue =
-                new TimerQueue(cache, Slice.ALL, Timer.Domain.EVENT_TIME, TimerFilter.ALL, () -> 0, () -> {});
+                new TimerQueue(cache, Slice.ALL, KeyedTimer.Line.EVENT_TIME, TimerFilter.ALL, () -> 0, () -> {});
         assertThat(queue.firstDue(0)).isEmpty();
         while (!loads.isEmpty()) {
             answerLoads();
