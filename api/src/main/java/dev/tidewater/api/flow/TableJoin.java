@@ -102,6 +102,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             }
 
             @Override
+            public boolean isDeletion(Either<V, Optional<T>> change) {
+                return ((Either.Right<V, Optional<T>>) change).value().isEmpty();
+            }
+
+            @Override
             public void join(K key, Either<V, Optional<T>> event, Either<V, Optional<T>> version, Context context) {
                 V record = ((Either.Left<V, Optional<T>>) event).value();
                 next.accept(key, joiner.apply(record, ((Either.Right<V, Optional<T>>) version).value()), context);

@@ -34,6 +34,11 @@ public interface TableLookup<K, V> {
 
     boolean hasRow(KeyState state);
 
+    /** Whether a change leaves its key with no row. */
+    default boolean isDeletion(V change) {
+        return false;
+    }
+
     /** Joins an event with the row that a change would make, and leaves the stored row alone. */
     void join(K key, V event, V row, Context context);
 }

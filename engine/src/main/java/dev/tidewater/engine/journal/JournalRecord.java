@@ -134,7 +134,8 @@ public sealed interface JournalRecord {
             @Field(60) List<StateNote> notes,
             @Field(380) List<AddedSource.Advance> added,
             @Field(300) Optional<BroadcastPast> broadcastPast,
-            @Field(442) Optional<EndConfirmation> confirmation) {
+            @Field(442) Optional<EndConfirmation> confirmation,
+            @Field(value = 910, optional = true) long sweptDeletionMillis) {
         /** Of a range with one source. */
         public Section(
                 Epoch epoch,
@@ -156,7 +157,8 @@ public sealed interface JournalRecord {
                     notes,
                     List.of(),
                     Optional.empty(),
-                    Optional.empty());
+                    Optional.empty(),
+                    0);
         }
 
         /**
@@ -168,6 +170,7 @@ public sealed interface JournalRecord {
                     .advancedTo(offset, watermark)
                     .advancedBy(added)
                     .confirmedAt(confirmation)
+                    .afterSweeping(sweptDeletionMillis)
                     .withReadEnds(readEnds)
                     .afterSkipping(skippedTimers)
                     .noting(notes);
@@ -186,7 +189,8 @@ public sealed interface JournalRecord {
                     others,
                     added,
                     broadcastPast,
-                    confirmation);
+                    confirmation,
+                    sweptDeletionMillis);
         }
     }
 

@@ -13,5 +13,12 @@ import dev.tidewater.engine.storage.checkpoint.TableCut;
  * @param isGap whether nobody saw the record arrive to within {@link SourceTime#PROMPT_MILLIS}
  * @param cutBefore has only changes that Kafka had before it acknowledged the record
  * @param cut has every change that Kafka had acknowledged when it took the record. Outside a gap it has none from after the window
+ * @param troubleMillis if the window is from ticks, when Kafka may last have been unable to take records; or {@link WatermarkRule#NONE}
  */
-public record RecordWindow(long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut) {}
+public record RecordWindow(
+        long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut, long troubleMillis) {
+    /** As a range has seen it by itself. */
+    public RecordWindow(long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut) {
+        this(afterMillis, byMillis, isGap, cutBefore, cut, WatermarkRule.NONE);
+    }
+}

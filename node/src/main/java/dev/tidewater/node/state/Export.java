@@ -155,6 +155,7 @@ final class Export {
         }
         ExportedPast.write(place.input().past(), out);
         ExportedPast.writeBroadcast(part.broadcastPast(), out);
+        ExportedPast.writeSweptDeletion(part, out);
         ExportedPast.writeLoad(part.source(), out);
         out.writeArrayFieldStart("ahead");
         for (SlicePosition lead : part.source().leads()) {

@@ -28,6 +28,7 @@ final class ExportedPast {
     private static final String UNREAD_AFTER_LOAD = "unread_after_load_since";
     private static final String PENDING = "pending_tombstones";
     private static final String BROADCAST = "broadcast";
+    private static final String SWEPT_DELETION = "swept_deletion";
 
     private ExportedPast() {}
 
@@ -116,6 +117,16 @@ final class ExportedPast {
         } catch (MalformedException | IllegalArgumentException e) {
             throw new IllegalArgumentException("its field broadcast has been changed; restore it, or leave it out", e);
         }
+    }
+
+    static void writeSweptDeletion(Checkpoint part, JsonGenerator out) throws IOException {
+        if (part.sweptDeletionMillis() != 0) {
+            out.writeNumberField(SWEPT_DELETION, part.sweptDeletionMillis());
+        }
+    }
+
+    static long readSweptDeletion(ExportLine line) {
+        return line.optionalNumber(SWEPT_DELETION).orElse(0);
     }
 
     private static Optional<Long> numberIn(ExportLine line, String name) {

@@ -98,6 +98,7 @@ final class ExportedRanges implements StartPositions {
         Checkpoint part = new Checkpoint(
                         new Epoch(0), range, whole.offset(), whole.watermark(), leads, List.of(), List.of())
                 .withBroadcastPast(ExportedPast.readBroadcast(line))
+                .afterSweeping(ExportedPast.readSweptDeletion(line))
                 .withReadEnds(readEndsOf(line))
                 .stoppingBefore(futureRecordsOf(line))
                 .noting(notesOf(line));

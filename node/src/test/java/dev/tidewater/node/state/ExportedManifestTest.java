@@ -186,6 +186,7 @@ class ExportedManifestTest {
                 .withUnreadSince(23, 24)
                 .withPendingTombstones(Optional.of(new PendingTombstones(25, 26, 3)))
                 .noting(List.of(new StateNote("loose", "its layout", "a build")))
+                .afterSweeping(900)
                 .withBroadcastPast(Optional.of((BroadcastPast) new Specimens().of(BroadcastPast.class)));
     }
 

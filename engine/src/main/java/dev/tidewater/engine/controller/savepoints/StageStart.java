@@ -268,6 +268,7 @@ final class StageStart {
                                     part.layers(),
                                     List.of())
                             .noting(part.notes())
+                            .afterSweeping(part.sweptDeletionMillis())
                             .withBroadcastPast(part.broadcastPast());
                     if (mode == Mode.MIRROR) {
                         // A mirror gets each record later than the original, so what was unread there is no older here.
@@ -313,6 +314,7 @@ final class StageStart {
         List<StateNote> notes =
                 savedParts().flatMap(part -> part.notes().stream()).distinct().toList();
         long unreadSinceMillis = unreadSinceMillis(partition);
+        long sweptDeletionMillis = Checkpoint.latestSweptDeletionOf(savedParts());
         Optional<BroadcastPast> past =
                 BroadcastPast.inherit(Slice.ALL, savedParts().toList()).map(BroadcastPast::withoutLeads);
         List<Checkpoint> parts = new ArrayList<>();
@@ -335,6 +337,7 @@ final class StageStart {
                                 List.of())
                         .noting(notes)
                         .withBroadcastPast(past)
+                        .afterSweeping(sweptDeletionMillis)
                         .withUnreadSince(unreadSinceMillis, 0)
                         .withPendingTombstones(pendingTombstonesOf(partition))
                         .withReadEnds(readEndsOf(partition))

@@ -53,6 +53,13 @@ final class TickClock {
         return clock;
     }
 
+    /** Has the leader's clock go on from where it would be by now, had it run since a tick was written. */
+    void recall(Tick last, long timeOfDayMillis) {
+        if (own != null) {
+            own.observe(timeOfDayMillis + last.clockAheadMillis());
+        }
+    }
+
     void standBy() {
         own = null;
     }

@@ -14,6 +14,8 @@ import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.EndPoller;
 import dev.tidewater.engine.time.ticks.Tick;
 import dev.tidewater.engine.time.ticks.TopicEnds;
@@ -33,6 +35,16 @@ public final class Ticker {
     /** An election in Kafka takes less. */
     private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /**
+     * A leader that has not heard its predecessor's clock takes it from the last tick, before it writes one. If all nodes forgot a leap,
+     * its ticks would date new records before those that the joins still hold.
+     */
+    private enum Recall {
+        DUE,
+        READING,
+        DONE
+    }
+
     private final Ports ports;
     private final Topics topics;
     private final boolean writesTicks;
@@ -45,6 +57,9 @@ public final class Ticker {
     private final Map<String, TreeMap<Integer, TopicEnds>> denied = new TreeMap<>();
 
     private String instance = "";
+    private Recall recall = Recall.DONE;
+    private long lastAskedMillis = WatermarkRule.NONE;
+    private long troubleMillis;
     private boolean hasLevel;
     private boolean isRunning;
 
@@ -65,6 +80,7 @@ public final class Ticker {
 
     /** Says that its controller leads from now on. Returns the clock that the workers are to follow. */
     public ProgressClock lead() {
+        recall = clock.read().isPresent() ? Recall.DONE : Recall.DUE;
         return clock.lead();
     }
 
@@ -114,14 +130,15 @@ public final class Ticker {
         }
         long dueNanos = ports.loop().nanos() + Tick.INTERVAL.toNanos();
         clock.askLeader();
-        Optional<TickClock.Reading> asked = clock.read();
+        recallIfDue();
+        Optional<TickClock.Reading> asked = clock.read().filter(_ -> writesTicks && recall == Recall.DONE);
         // In the other order a change could fall behind the cut, and the record that followed it still before the
         // inputs' ends.
         EndPoller.pollAll(
                 inputs.values(),
                 ends -> EndPoller.pollCut(tables, cut -> {
                     ends.forEach(this::noteDenial);
-                    asked.filter(_ -> writesTicks).ifPresent(reading -> write(reading, ends, cut));
+                    asked.ifPresent(reading -> write(reading, ends, cut));
                     ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
                 }));
     }
@@ -134,13 +151,34 @@ public final class Ticker {
         }
     }
 
+    private void recallIfDue() {
+        if (writesTicks && recall == Recall.DUE) {
+            recall = Recall.READING;
+            writer.readLast(
+                    last -> {
+                        last.filter(tick -> tick.instance().equals(instance))
+                                .ifPresent(
+                                        tick -> clock.recall(tick, ports.log().nowMillis()));
+                        recall = Recall.DONE;
+                    },
+                    () -> recall = Recall.DUE);
+        }
+    }
+
     private void write(TickClock.Reading asked, List<TopicEnds> ends, TableCut cut) {
-        clock.read()
-                .ifPresent(answered -> writer.write(new Tick(
-                        instance,
-                        asked.earliestMillis() - ProgressClock.TOLERANCE_MILLIS,
-                        answered.latestMillis() + ProgressClock.TOLERANCE_MILLIS,
-                        ends,
-                        cut)));
+        Optional<TickClock.Reading> now = clock.read();
+        if (now.isEmpty()) {
+            return;
+        }
+        long askedMillis = asked.earliestMillis() - ProgressClock.TOLERANCE_MILLIS;
+        long answeredMillis = now.get().latestMillis() + ProgressClock.TOLERANCE_MILLIS;
+        // It cannot tell what Kafka did while it was away itself.
+        boolean hasWatched = answeredMillis <= lastAskedMillis + SourceTime.PROMPT_MILLIS
+                && ends.size() == inputs.size()
+                && ends.stream().allMatch(topic -> topic.unconfirmed().isEmpty());
+        troubleMillis = hasWatched ? troubleMillis : answeredMillis;
+        lastAskedMillis = askedMillis;
+        long clockAheadMillis = now.get().earliestMillis() - ports.log().nowMillis();
+        writer.write(new Tick(instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis));
     }
 }

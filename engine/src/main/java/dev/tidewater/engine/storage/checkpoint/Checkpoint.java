@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * @param requestMillis for how long after a fence of its owner a request to a service for its keys may still be open
  * @param added its other sources, if its input has gained partitions; earlier generations first
  * @param broadcastPast present if its stage reads a broadcast table, or sends to one that does
+ * @param sweptDeletionMillis for a join, the latest timestamp of a deletion whose row is no longer kept for earlier events; or 0
  */
 public record Checkpoint(
         @Field(1) Epoch epoch,
@@ -48,7 +49,8 @@ public record Checkpoint(
         @Field(100) Optional<WayBack> wayBack,
         @Field(value = 114, optional = true) long requestMillis,
         @Field(380) List<AddedSource> added,
-        @Field(300) Optional<BroadcastPast> broadcastPast) {
+        @Field(300) Optional<BroadcastPast> broadcastPast,
+        @Field(value = 910, optional = true) long sweptDeletionMillis) {
     /** As many as can stand at once. */
     private static final int MAX_SKIPPED_TIMERS = 256;
 
@@ -72,7 +74,8 @@ public record Checkpoint(
                 Optional.empty(),
                 0,
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                0);
     }
 
     public static Checkpoint empty(Epoch epoch, Range range, long offset) {
@@ -110,6 +113,7 @@ public record Checkpoint(
                 .noting(predecessors.stream()
                         .flatMap(part -> part.notes.stream())
                         .toList())
+                .afterSweeping(latestSweptDeletionOf(predecessors.stream()))
                 .withRequestMillis(predecessors.stream()
                         .mapToLong(Checkpoint::requestMillis)
                         .max()
@@ -255,12 +259,47 @@ public record Checkpoint(
                 wayBack,
                 requestMillis,
                 sources,
-                broadcastPast);
+                broadcastPast,
+                sweptDeletionMillis);
     }
 
     public Checkpoint withBroadcastPast(Optional<BroadcastPast> past) {
         return new Checkpoint(
-                epoch, range, source, layers, spans, skippedTimers, notes, wayBack, requestMillis, added, past);
+                epoch,
+                range,
+                source,
+                layers,
+                spans,
+                skippedTimers,
+                notes,
+                wayBack,
+                requestMillis,
+                added,
+                past,
+                sweptDeletionMillis);
+    }
+
+    /** With a later {@link #sweptDeletionMillis}, if this is one. */
+    public Checkpoint afterSweeping(long deletionMillis) {
+        return deletionMillis <= sweptDeletionMillis
+                ? this
+                : new Checkpoint(
+                        epoch,
+                        range,
+                        source,
+                        layers,
+                        spans,
+                        skippedTimers,
+                        notes,
+                        wayBack,
+                        requestMillis,
+                        added,
+                        broadcastPast,
+                        deletionMillis);
+    }
+
+    public static long latestSweptDeletionOf(Stream<Checkpoint> parts) {
+        return parts.mapToLong(Checkpoint::sweptDeletionMillis).max().orElse(0);
     }
 
     /** For the same keys under another partition id. */
@@ -276,7 +315,8 @@ public record Checkpoint(
                 wayBack,
                 requestMillis,
                 added,
-                broadcastPast);
+                broadcastPast,
+                sweptDeletionMillis);
     }
 
     public Checkpoint withSource(SourcePosition position) {
@@ -291,7 +331,8 @@ public record Checkpoint(
                 wayBack,
                 requestMillis,
                 added,
-                broadcastPast);
+                broadcastPast,
+                sweptDeletionMillis);
     }
 
     /** The same state, with more input behind it. */
@@ -323,7 +364,18 @@ public record Checkpoint(
                 .toList();
         List<Long> latest = List.copyOf(all.subList(Math.max(0, all.size() - MAX_SKIPPED_TIMERS), all.size()));
         return new Checkpoint(
-                epoch, range, source, layers, spans, latest, notes, wayBack, requestMillis, added, broadcastPast);
+                epoch,
+                range,
+                source,
+                layers,
+                spans,
+                latest,
+                notes,
+                wayBack,
+                requestMillis,
+                added,
+                broadcastPast,
+                sweptDeletionMillis);
     }
 
     /** With these notes too, unless it has their layouts. */
@@ -343,12 +395,24 @@ public record Checkpoint(
                 wayBack,
                 requestMillis,
                 added,
-                broadcastPast);
+                broadcastPast,
+                sweptDeletionMillis);
     }
 
     public Checkpoint withRequestMillis(long millis) {
         return new Checkpoint(
-                epoch, range, source, layers, spans, skippedTimers, notes, wayBack, millis, added, broadcastPast);
+                epoch,
+                range,
+                source,
+                layers,
+                spans,
+                skippedTimers,
+                notes,
+                wayBack,
+                millis,
+                added,
+                broadcastPast,
+                sweptDeletionMillis);
     }
 
     /** See {@link SourcePosition#unreadSinceMillis}. */
@@ -401,7 +465,8 @@ public record Checkpoint(
                 newWayBack,
                 requestMillis,
                 added,
-                broadcastPast);
+                broadcastPast,
+                sweptDeletionMillis);
     }
 
     /** Its slice in order, cut wherever the offset or the watermark may differ. */

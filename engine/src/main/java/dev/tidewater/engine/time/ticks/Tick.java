@@ -1,11 +1,14 @@
 package dev.tidewater.engine.time.ticks;
 
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.wire.Field;
+import dev.tidewater.engine.wire.MalformedException;
 import dev.tidewater.engine.wire.WireFormat;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One record of a job's topic of ticks. It states only facts about Kafka's logs, by topic id and leader epoch. So it stays true whichever
@@ -16,18 +19,31 @@ import java.util.List;
  * @param answeredMillis nothing was answered after this time
  * @param inputs the ends of the keyed inputs
  * @param cut the ends of the broadcast tables, which were asked for only when those of the inputs had been found
+ * @param clockAheadMillis by how much that clock was ahead of the brokers' time of day. Where that has changed since, the clock may have leapt
+ * @param troubleMillis the last time at which Kafka may have been unable to take the inputs' records, for all that this controller knows
  */
 public record Tick(
         @Field(1) String instance,
         @Field(2) long askedMillis,
         @Field(3) long answeredMillis,
         @Field(4) List<TopicEnds> inputs,
-        @Field(5) TableCut cut) {
+        @Field(5) TableCut cut,
+        @Field(value = 6, optional = true) long clockAheadMillis,
+        @Field(value = 7, optional = true) long troubleMillis) {
 
     public static final WireFormat<Tick> FORMAT = new WireFormat<>(Tick.class, 1);
 
     /** Between two ticks of one controller. */
     public static final Duration INTERVAL = Duration.ofMillis(100);
+
+    /** Empty for a record that a stranger or a later release has written. */
+    public static Optional<Tick> at(Records records, int index) {
+        try {
+            return FORMAT.decodeIfOurs(records.data(), records.valueStarts()[index], records.valueLengths()[index]);
+        } catch (MalformedException _) {
+            return Optional.empty();
+        }
+    }
 
     /** Whether Kafka had a record by {@link #answeredMillis}, and before the cut was asked for. */
     public boolean has(Partition partition, long offset, int leaderEpoch) {

@@ -89,8 +89,8 @@ final class JoinCall<K, V> {
     }
 
     private SourceTime sourceOf(Records records, int index) {
-        return range instanceof ConfirmedEnds
-                ? joins.newSource(records.timestamps()[index], joins.stamperOf(records, index, range), range)
+        return range instanceof ConfirmedEnds ends
+                ? joins.newSource(records, index, ends)
                 : Envelope.sourceOf(records, index);
     }
 

@@ -61,10 +61,10 @@ public final class AlignedJoin<K, V> {
                 ? SourceTime.UNKNOWN
                 : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
         if (isChange) {
-            keepReplacedRow(input, source, summary);
+            boolean isKept = keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
-            if (!lookup.hasRow(context) && context.state(JoinState.FORGOTTEN).get() != null) {
-                context.state(JoinState.FORGOTTEN).clear();
+            if (!(isKept && input.rule().deletions().isRecorded()) && !lookup.hasRow(context)) {
+                clearForgotten();
             }
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
@@ -95,20 +95,40 @@ public final class AlignedJoin<K, V> {
 
     private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
             throws Exception {
-        if (input != null
-                && input.rule().mayHaveOutlivedItsRow(source)
-                && source.stampMillis() < context.state(JoinState.FORGOTTEN).orElse(-1L)) {
+        boolean isOld = input != null && input.rule().mayHaveOutlivedItsRow(source);
+        if (isOld && isBeforeForgotten(source, summary)) {
             throw JoinOrderException.rowIsGone(stage.name(), source.stampMillis());
         }
-        Optional<byte[]> earlier = input != null && source.hasStamp() && summary.keepsRows()
-                ? chooseRow(input.rule(), source, streamMillis, summary)
+        Optional<V> earlier = input != null && source.hasStamp() && summary.keepsRows()
+                ? chooseRow(input.rule(), source, streamMillis, summary).map(this::decode)
                 : Optional.empty();
+        if (input != null
+                && isOld
+                && source.stampMillis() < input.sweptDeletionMillis()
+                && findsNoRow(source, earlier, summary)) {
+            throw JoinOrderException.rowMayBeGone(stage.name(), source.stampMillis());
+        }
         if (input == null || earlier.isEmpty()) {
             stage.function().process(key, event, context);
         } else {
             input.onEarlierRowUsed();
-            Objects.requireNonNull(stage.tableLookup()).join(key, event, decode(earlier.get()), context);
+            Objects.requireNonNull(stage.tableLookup()).join(key, event, earlier.get(), context);
         }
+    }
+
+    /** Whether the row of an event's timestamp has been swept. It has not if a change that is out of order has made it since. */
+    private boolean isBeforeForgotten(SourceTime event, Summary summary) {
+        return RowHistory.of(context).keyOf(event.stampMillis(), summary)
+                < context.state(JoinState.FORGOTTEN).orElse(-1L);
+    }
+
+    /** Whether an event is about to get no row, and the key has no note of a deletion that would explain it. */
+    private boolean findsNoRow(SourceTime event, Optional<V> earlier, Summary summary) {
+        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+        RowHistory history = RowHistory.of(context);
+        return earlier.map(lookup::isDeletion).orElseGet(() -> !lookup.hasRow(context))
+                && context.state(JoinState.FORGOTTEN).get() == null
+                && history.lastUpTo(history.keyOf(event.stampMillis(), summary)).isEmpty();
     }
 
     /** Empty for the present row. By arrival, the changes that the event sees count as passed for those behind it, so that no key goes back. */
@@ -161,19 +181,25 @@ public final class AlignedJoin<K, V> {
         return Optional.ofNullable(event);
     }
 
-    private void keepReplacedRow(JoinInput input, SourceTime change, Summary summary) {
+    /** Returns false if no event can need it. */
+    private boolean keepReplacedRow(JoinInput input, SourceTime change, Summary summary) {
         RowHistory history = RowHistory.of(context);
         long keptUntilMillis = input.rule().keptUntilMillis(change.readMillis(), change.stamper());
         boolean isSeenByAll = !change.hasStamp() || (!summary.holdsEvents() && keptUntilMillis < input.streamMillis());
         if (isSeenByAll) {
             if (summary.keepsRows()) {
-                history.rows().clear();
+                history.clear(summary);
             }
-            return;
+            return false;
         }
         input.rule().onChange(change);
-        if (change.stampMillis() > summary.newestStampMillis()
-                || !history.supersedeFrom(change.stampMillis(), summary.newestStampMillis(), isPast(input, summary))) {
+        Summary after = summary.afterChange(change.stampMillis());
+        if (change.stampMillis() > summary.newestStampMillis()) {
+            history.append(change, presentRow());
+        } else if (history.isOutOfOrder(change, summary)) {
+            after = summary.afterChangeOutOfOrder(summary.newestStampMillis() + 1);
+            history.appendOutOfOrder(change, after.newestStampMillis(), presentRow());
+        } else if (!history.supersedeFrom(change.stampMillis(), summary.newestStampMillis(), isPast(input, summary))) {
             history.append(change, presentRow());
         }
         if (summary.isResting()) {
@@ -182,7 +208,8 @@ public final class AlignedJoin<K, V> {
         if (summary.isResting() || !summary.keepsRows()) {
             context.timers().set(sweepAfter(change.readMillis(), FIRST_SWEEP_MILLIS));
         }
-        store(summary.afterChange(change.stampMillis()));
+        store(after);
+        return true;
     }
 
     /** Tells the changes that all of the key's events to come will see, unless the join asks about them. */
@@ -206,10 +233,13 @@ public final class AlignedJoin<K, V> {
         List<Map.Entry<Long, EarlierRow>> deleted = new ArrayList<>();
         Optional<EarlierRow> left = RowHistory.of(context).sweep(isNeeded, deleted::add);
         if (input != null && !deleted.isEmpty()) {
-            noteForgotten(deleted, left);
+            noteForgotten(input.rule(), deleted, left);
         }
         if (input == null || left.isEmpty()) {
             store(summary.withoutRows());
+            if (input == null || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
+                clearForgotten();
+            }
         } else if (isNeeded.test(left.get())) {
             awaitStream(input, timer, sentAfterMillis, left.get());
         } else {
@@ -217,15 +247,28 @@ public final class AlignedJoin<K, V> {
         }
     }
 
-    /** A change that only repeats its row makes no difference to any event. */
-    private void noteForgotten(List<Map.Entry<Long, EarlierRow>> deleted, Optional<EarlierRow> left) {
+    /** A change that only repeats its row makes no difference to any event. What a deleted key cannot keep, its range does. */
+    private void noteForgotten(JoinRule rule, List<Map.Entry<Long, EarlierRow>> deleted, Optional<EarlierRow> left) {
         byte[] oldestKept = left.map(EarlierRow::value).orElseGet(this::presentRow);
-        deleted.reversed().stream()
+        Optional<Long> last = deleted.reversed().stream()
                 .filter(change -> change.getValue().stamper() != Stamper.OTHER)
                 .filter(change -> !Arrays.equals(change.getValue().value(), oldestKept))
                 .findFirst()
-                .filter(_ -> Objects.requireNonNull(stage.tableLookup()).hasRow(context))
-                .ifPresent(change -> context.state(JoinState.FORGOTTEN).set(change.getKey()));
+                .map(EarlierRow::stampOf);
+        boolean staysInState = Objects.requireNonNull(stage.tableLookup()).hasRow(context)
+                || (left.isPresent() && rule.deletions().isRecorded());
+        if (staysInState) {
+            last.ifPresent(context.state(JoinState.FORGOTTEN)::set);
+        } else {
+            last.or(() -> Optional.ofNullable(context.state(JoinState.FORGOTTEN).get()))
+                    .ifPresent(rule::onDeletionSwept);
+        }
+    }
+
+    private void clearForgotten() {
+        if (context.state(JoinState.FORGOTTEN).get() != null) {
+            context.state(JoinState.FORGOTTEN).clear();
+        }
     }
 
     /** Records which changes the stream has passed. The next sweep is for the first of the others, or else for the oldest row. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import dev.tidewater.api.EventTime;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
@@ -9,6 +10,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.TimeOfDay;
@@ -117,16 +119,53 @@ public final class ConfirmedEnds implements InputProgress {
     }
 
     Stamper stamperOf(Records records, int index) {
+        return stamperOf(records, index, timeOfDayAt(sentAfterMillis()), timeOfDay.nowMillis(), WatermarkRule.NONE);
+    }
+
+    /** The times of a record that is on its way to a join. It is empty until the job records windows. */
+    Optional<SourceTime> sourceOf(Records records, int index) {
+        RecordWindow window = windows.find(records, index);
+        if (window == null) {
+            return Optional.empty();
+        }
+        long readMillis = clock.nowMillis();
+        long ownMillis = sentAfterMillis();
+        boolean keepsUp = readMillis <= ownMillis + SourceTime.PROMPT_MILLIS;
+        long byMillis = keepsUp ? readMillis : Math.min(window.byMillis(), readMillis);
+        long afterMillis = Math.min(byMillis, Math.max(ownMillis, window.afterMillis()));
+        long stampMillis = records.timestamps()[index];
+        long afterOfDay = timeOfDayAt(afterMillis);
+        long byOfDay = timeOfDay.nowMillis() - (readMillis - byMillis);
+        // What the range's own confirmations show to be stamped early stays a question, whatever the controllers have
+        // missed.
+        boolean mayBeExplained = window.troubleMillis() != WatermarkRule.NONE
+                && !SourceTime.isEarly(stampMillis, timeOfDayAt(ownMillis));
+        long troubleMillis =
+                mayBeExplained ? byOfDay - (window.byMillis() - window.troubleMillis()) : WatermarkRule.NONE;
+        return Optional.of(new SourceTime(
+                Math.max(stampMillis, EventTime.NO_TIMESTAMP),
+                afterMillis,
+                readMillis,
+                /* isLoaded= */ false,
+                stamperOf(records, index, afterOfDay, byOfDay, troubleMillis),
+                byMillis,
+                SourceTime.isEarly(stampMillis, afterOfDay)
+                        ? SourceTime.Dating.BY_WINDOW_AFTER_STAMP
+                        : SourceTime.Dating.BY_WINDOW));
+    }
+
+    /** The record's window and the controllers' last trouble are given in times of day. */
+    private Stamper stamperOf(Records records, int index, long afterMillis, long byMillis, long troubleMillis) {
         if (records.areStampedByBroker()) {
             return Stamper.BROKER;
         }
-        long nowMillis = timeOfDay.nowMillis();
-        outages.onLeaderEpoch(records.leaderEpoch(), nowMillis);
-        return outages.stamperOf(new SourceTime(
-                records.timestamps()[index],
-                clock.timeOfDayAt(sentAfterMillis(), timeOfDay),
-                nowMillis,
-                Stamper.SENDER));
+        outages.onLeaderEpoch(records.leaderEpoch(), byMillis);
+        return outages.stamperOf(
+                new SourceTime(records.timestamps()[index], afterMillis, byMillis, Stamper.SENDER), troubleMillis);
+    }
+
+    private long timeOfDayAt(long millis) {
+        return clock.timeOfDayAt(millis, timeOfDay);
     }
 
     /** Empty until this owner has reached an end. */

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.join;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.time.WatermarkRule;
 
 /** Tells which of one range's records were held up because Kafka could not take them. All times are times of day. */
 final class InputOutages {
@@ -26,17 +27,23 @@ final class InputOutages {
         recoveredMillis = nowMillis + RECOVERY_MILLIS;
     }
 
-    void onLeaderEpoch(int epoch, long nowMillis) {
+    /** @param arrivedMillis when Kafka had the record that is of this epoch */
+    void onLeaderEpoch(int epoch, long arrivedMillis) {
         if (epoch > leaderEpoch && leaderEpoch != Records.NO_EPOCH) {
-            onTrouble(nowMillis);
+            recoveredMillis = Math.max(recoveredMillis, arrivedMillis + RECOVERY_MILLIS);
         }
         leaderEpoch = Math.max(leaderEpoch, epoch);
     }
 
-    /** For a record that its sender has stamped. */
-    Stamper stamperOf(SourceTime record) {
+    /**
+     * For a record that its sender has stamped.
+     *
+     * @param troubleMillis the last trouble that the controllers had seen when it arrived, or {@link WatermarkRule#NONE}
+     */
+    Stamper stamperOf(SourceTime record, long troubleMillis) {
+        long untilMillis = Math.max(recoveredMillis, troubleMillis + RECOVERY_MILLIS);
         long stamp = record.stampMillis();
-        boolean fitsAnOutage = stamp <= Math.min(recoveredMillis, record.readMillis() + SourceTime.SENDING_MILLIS)
+        boolean fitsAnOutage = stamp <= Math.min(untilMillis, record.readMillis() + SourceTime.SENDING_MILLIS)
                 && stamp + SourceTime.LONGEST_DELIVERY.toMillis() >= record.sentAfterMillis();
         if (fitsAnOutage) {
             return earlyMillis > soundMillis + RECOVERY_MILLIS ? Stamper.SENDER : Stamper.HELD_UP;

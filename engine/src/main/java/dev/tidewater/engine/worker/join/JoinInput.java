@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.ProgressClock;
@@ -196,6 +197,11 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
     boolean isRowComplete(int hash, long offset, SourceTime event) {
         boolean mayChange = changesEndByHash[hash % HASH_BUCKETS] > offset;
         return isPast(mayChange ? appliedTable.advanceTo(input.position()) : table.readMillis(), event.readMillis());
+    }
+
+    /** See {@link Checkpoint#sweptDeletionMillis}. */
+    public long sweptDeletionMillis() {
+        return rule.deletions().latestMillis();
     }
 
     JoinRule rule() {

@@ -26,6 +26,17 @@ public final class JoinOrderException extends RuntimeException {
                                 new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL).command()));
     }
 
+    static JoinOrderException rowMayBeGone(String stage, long stampMillis) {
+        return new JoinOrderException(
+                ("blocked at an event that is stamped %s and finds no row. It reached Kafka over %d minutes after a later deletion, which may have"
+                                + " been of its row. The join keeps nothing of deleted keys, so it cannot tell. To give such events the row that they found when"
+                                + " they arrived, or none: %s")
+                        .formatted(
+                                Instant.ofEpochMilli(stampMillis),
+                                SourceTime.LONGEST_DELIVERY.toMinutes(),
+                                new Remedy.OrderJoin(stage, JoinOrder.ARRIVAL).command()));
+    }
+
     static JoinOrderException disputed(String stage, long stampMillis) {
         return new JoinOrderException(
                 ("blocked at an event that is stamped %s, since the join would give it one row by Kafka's timestamps, and another by the order of"

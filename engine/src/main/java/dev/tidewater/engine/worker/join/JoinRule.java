@@ -15,6 +15,7 @@ final class JoinRule {
     private final TimeOfDay timeOfDay;
     private final LongSupplier loadStartMillis;
     private final Supplier<Optional<JoinOrder>> order;
+    private final SweptDeletions deletions;
 
     /** No change that the range has applied, or has inherited, is known to have arrived after this time. */
     private long lastArrivalMillis;
@@ -23,12 +24,23 @@ final class JoinRule {
             ProgressClock clock,
             TimeOfDay timeOfDay,
             LongSupplier loadStartMillis,
-            Supplier<Optional<JoinOrder>> order) {
+            Supplier<Optional<JoinOrder>> order,
+            SweptDeletions deletions) {
+        this.deletions = deletions;
         this.clock = clock;
         this.timeOfDay = timeOfDay;
         this.loadStartMillis = loadStartMillis;
         this.order = order;
         this.lastArrivalMillis = clock.nowMillis();
+    }
+
+    SweptDeletions deletions() {
+        return deletions;
+    }
+
+    /** A timestamp from the future would make a question of every old event that has no row. */
+    void onDeletionSwept(long stampMillis) {
+        deletions.onSwept(Math.min(stampMillis, timeOfDay.nowMillis()));
     }
 
     boolean goesBy(JoinOrder candidate) {
@@ -61,7 +73,8 @@ final class JoinRule {
                 && event.hasStamp()
                 && !goesBy(JoinOrder.ARRIVAL)
                 && !mayBeBackfill(event)
-                && event.stampMillis() < timeOfDayAt(event.readMillis()) - SourceTime.LONGEST_DELIVERY.toMillis() / 3;
+                && event.stampMillis()
+                        < timeOfDayAt(event.arrivedByMillis()) - SourceTime.LONGEST_DELIVERY.toMillis() / 3;
     }
 
     /** Whether an event may be from before the table's load, and so older than every version of its row that is left. */
@@ -79,7 +92,7 @@ final class JoinRule {
 
     /** It spares most events a look at the changes that are stamped before them. */
     boolean mayHaveChangesAfter(SourceTime event) {
-        return event.readMillis() < lastArrivalMillis;
+        return event.arrivedByMillis() < lastArrivalMillis;
     }
 
     /** Compares two nodes' readings of the {@link ProgressClock}. They show nothing if only one of the nodes had followed a leap. */
@@ -88,6 +101,13 @@ final class JoinRule {
                 && laterMillis <= clock.nowMillis()
                 && !clock.precedesLeap(millis)
                 && !clock.hasLeapt();
+    }
+
+    /** Whether Kafka did not have an event yet at a time that is longer after its timestamp than a sound sender takes. */
+    boolean isStampedEarly(SourceTime event, long sentAfterMillis) {
+        return event.hasWindow()
+                ? event.dating() == SourceTime.Dating.BY_WINDOW_AFTER_STAMP
+                : SourceTime.isEarly(event.stampMillis(), timeOfDayAt(sentAfterMillis));
     }
 
     long timeOfDayAt(long millis) {

@@ -29,11 +29,18 @@ public final class JoinState {
     static final MapSpec<Long, HeldEvent> EVENTS =
             new MapSpec<>(NAME_START + ".events", Codecs.LONG, codec(HeldEvent::toBytes, HeldEvent::read));
 
-    /** By the timestamps of the changes that replaced them, which are in the order of those changes. */
+    /**
+     * In the order of the changes that replaced them. A key is its change's timestamp, unless that is {@linkplain EarlierRow#outOfOrderStamp out
+     * of order}.
+     */
     static final MapSpec<Long, EarlierRow> ROWS =
             new MapSpec<>(NAME_START + ".rows", Codecs.LONG, codec(EarlierRow::toBytes, EarlierRow::read));
 
-    /** The timestamp of the last change whose old row has been deleted. It goes when the row goes, so nothing stays of a deleted key. */
+    /** The keys in {@link #ROWS} of the changes that are out of order, by their timestamps. It lacks those that a later one undercuts, so both rise. */
+    static final MapSpec<Long, Long> OUT_OF_ORDER =
+            new MapSpec<>(NAME_START + ".out-of-order", Codecs.LONG, Codecs.LONG);
+
+    /** The timestamp of the last change whose old row has been deleted. It goes with a deleted row's last version, so nothing stays of its key. */
     static final ValueSpec<Long> FORGOTTEN = new ValueSpec<>(NAME_START + ".forgotten", Codecs.LONG);
 
     /** All of them, as exports have them. */
@@ -41,7 +48,8 @@ public final class JoinState {
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
-            new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES));
+            new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
+            new MapSpec<>(OUT_OF_ORDER.name(), Codecs.BYTES, Codecs.BYTES));
 
     /**
      * Says what the two maps hold, so that most calls need not read them. A key has none while they are empty.
@@ -51,7 +59,8 @@ public final class JoinState {
      * @param passedStampMillis every event still to be joined arrived after the changes with stamps up to this. A new owner has no
      *     marks that would show it
      * @param restsFromMillis if those are all of the changes, the time from which the sweep's long pause counts. This field and the one
-     *     before are stored only if some change has been passed
+     *     before are stored only if some change has been passed, or if the next one is
+     * @param lastOutOfOrder the key of the last earlier row whose change was out of order. It is negative, and not stored, if there has been none
      */
     record Summary(
             long firstEvent,
@@ -59,8 +68,9 @@ public final class JoinState {
             long lastDueMillis,
             long newestStampMillis,
             long passedStampMillis,
-            long restsFromMillis) {
-        static final Summary EMPTY = new Summary(0, 0, Long.MIN_VALUE, -1, -1, WatermarkRule.NONE);
+            long restsFromMillis,
+            long lastOutOfOrder) {
+        static final Summary EMPTY = new Summary(0, 0, Long.MIN_VALUE, -1, -1, WatermarkRule.NONE, -1);
 
         boolean holdsEvents() {
             return firstEvent < nextEvent;
@@ -93,6 +103,10 @@ public final class JoinState {
             return withRows(stampMillis, Math.min(passedStampMillis, stampMillis - 1), WatermarkRule.NONE);
         }
 
+        Summary afterChangeOutOfOrder(long key) {
+            return new Summary(firstEvent, nextEvent, lastDueMillis, key, passedStampMillis, WatermarkRule.NONE, key);
+        }
+
         Summary afterPassing(long stampMillis) {
             return withRows(newestStampMillis, stampMillis, WatermarkRule.NONE);
         }
@@ -106,22 +120,27 @@ public final class JoinState {
         }
 
         private Summary withEvents(long first, long next, long dueMillis) {
-            return new Summary(first, next, dueMillis, newestStampMillis, passedStampMillis, restsFromMillis);
+            return new Summary(
+                    first, next, dueMillis, newestStampMillis, passedStampMillis, restsFromMillis, lastOutOfOrder);
         }
 
         private Summary withRows(long newest, long passed, long restsFrom) {
-            return new Summary(firstEvent, nextEvent, lastDueMillis, newest, passed, restsFrom);
+            return new Summary(firstEvent, nextEvent, lastDueMillis, newest, passed, restsFrom, lastOutOfOrder);
         }
 
         private byte[] toBytes() {
-            boolean hasPassed = passedStampMillis >= 0;
-            ByteBuffer out = ByteBuffer.allocate((hasPassed ? 6 : 4) * Long.BYTES)
+            boolean hasOutOfOrder = lastOutOfOrder >= 0;
+            boolean hasPassed = passedStampMillis >= 0 || hasOutOfOrder;
+            ByteBuffer out = ByteBuffer.allocate(((hasPassed ? 6 : 4) + (hasOutOfOrder ? 1 : 0)) * Long.BYTES)
                     .putLong(firstEvent)
                     .putLong(nextEvent)
                     .putLong(lastDueMillis)
                     .putLong(newestStampMillis);
             if (hasPassed) {
                 out.putLong(passedStampMillis).putLong(restsFromMillis);
+            }
+            if (hasOutOfOrder) {
+                out.putLong(lastOutOfOrder);
             }
             return out.array();
         }
@@ -133,7 +152,8 @@ public final class JoinState {
                     in.getLong(),
                     in.getLong(),
                     in.hasRemaining() ? in.getLong() : EMPTY.passedStampMillis,
-                    in.hasRemaining() ? in.getLong() : EMPTY.restsFromMillis);
+                    in.hasRemaining() ? in.getLong() : EMPTY.restsFromMillis,
+                    in.hasRemaining() ? in.getLong() : EMPTY.lastOutOfOrder);
         }
     }
 
@@ -199,32 +219,52 @@ public final class JoinState {
     /**
      * A version of a row that has been replaced.
      *
-     * @param replacedMillis when the job read the change that replaced it
-     * @param wasPrompt whether the job kept up then
+     * @param replacedMillis a time at which Kafka had the change that replaced it
+     * @param wasPrompt whether the job saw that change arrive
      * @param wasLoaded see {@link SourceTime#isLoaded}
+     * @param wasFromBacklog see {@link SourceTime#isFromBacklog}
      * @param stamper that change's. Only if it is known is the next field stored
      * @param sentAfterMillis a time at which Kafka had not acknowledged that change yet
+     * @param outOfOrderStamp that change's timestamp, if it is lower than its key; or negative
      * @param value the change that would bring it back, as it would be in the join's topic
      */
     record EarlierRow(
             long replacedMillis,
             boolean wasPrompt,
             boolean wasLoaded,
+            boolean wasFromBacklog,
             Stamper stamper,
             long sentAfterMillis,
+            long outOfOrderStamp,
             byte[] value) {
+        private static final long IN_ORDER = -1;
         private static final int PROMPT = 1;
         private static final int LOADED = 2;
         private static final int STAMPER_SHIFT = 2;
+        private static final int STAMPER_MASK = 3;
+        private static final int FROM_BACKLOG = 16;
+        private static final int OUT_OF_ORDER = 32;
 
-        static EarlierRow replacedBy(SourceTime change, byte[] value) {
+        /** @param key the one that it is to have in {@link #ROWS} */
+        static EarlierRow replacedBy(SourceTime change, long key, byte[] value) {
             return new EarlierRow(
-                    change.readMillis(),
+                    change.arrivedByMillis(),
                     change.isPrompt(),
                     change.isLoaded(),
+                    change.isFromBacklog(),
                     change.stamper(),
                     change.sentAfterMillis(),
+                    key == change.stampMillis() ? IN_ORDER : change.stampMillis(),
                     value);
+        }
+
+        /** The timestamp of the change that an entry of {@link #ROWS} stands for. */
+        static long stampOf(Map.Entry<Long, EarlierRow> change) {
+            return change.getValue().isOutOfOrder() ? change.getValue().outOfOrderStamp : change.getKey();
+        }
+
+        boolean isOutOfOrder() {
+            return outOfOrderStamp != IN_ORDER;
         }
 
         /** Whether an event that was sent after a time may have been sent while this was the row. */
@@ -234,12 +274,20 @@ public final class JoinState {
 
         private byte[] toBytes() {
             boolean hasArrival = stamper != Stamper.OTHER;
-            ByteBuffer out = ByteBuffer.allocate((hasArrival ? 2 : 1) * Long.BYTES + 1 + value.length)
+            int times = 1 + (hasArrival ? 1 : 0) + (isOutOfOrder() ? 1 : 0);
+            long flags = (wasPrompt ? PROMPT : 0)
+                    | (wasLoaded ? LOADED : 0)
+                    | (stamper.bits() << STAMPER_SHIFT)
+                    | (wasFromBacklog ? FROM_BACKLOG : 0)
+                    | (isOutOfOrder() ? OUT_OF_ORDER : 0);
+            ByteBuffer out = ByteBuffer.allocate(times * Long.BYTES + 1 + value.length)
                     .putLong(replacedMillis)
-                    .put((byte)
-                            ((wasPrompt ? PROMPT : 0) | (wasLoaded ? LOADED : 0) | (stamper.bits() << STAMPER_SHIFT)));
+                    .put((byte) flags);
             if (hasArrival) {
                 out.putLong(sentAfterMillis);
+            }
+            if (isOutOfOrder()) {
+                out.putLong(outOfOrderStamp);
             }
             return out.put(value).array();
         }
@@ -247,10 +295,16 @@ public final class JoinState {
         private static EarlierRow read(ByteBuffer in) {
             long replacedMillis = in.getLong();
             byte flags = in.get();
-            Stamper stamper = Stamper.ofBits(flags >> STAMPER_SHIFT);
-            long sentAfterMillis = stamper == Stamper.OTHER ? WatermarkRule.NONE : in.getLong();
+            Stamper stamper = Stamper.ofBits((flags >> STAMPER_SHIFT) & STAMPER_MASK);
             return new EarlierRow(
-                    replacedMillis, (flags & PROMPT) != 0, (flags & LOADED) != 0, stamper, sentAfterMillis, rest(in));
+                    replacedMillis,
+                    (flags & PROMPT) != 0,
+                    (flags & LOADED) != 0,
+                    (flags & FROM_BACKLOG) != 0,
+                    stamper,
+                    stamper == Stamper.OTHER ? WatermarkRule.NONE : in.getLong(),
+                    (flags & OUT_OF_ORDER) != 0 ? in.getLong() : IN_ORDER,
+                    rest(in));
         }
     }
 

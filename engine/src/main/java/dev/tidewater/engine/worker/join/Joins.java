@@ -169,7 +169,12 @@ public final class Joins {
                 order.coverage(),
                 progressOf(lookup.sides().stream(), input),
                 progressOf(lookup.sides().table(), input),
-                new JoinRule(clock, timeOfDay, () -> loadStartMillis[number], () -> orderOf(number)));
+                new JoinRule(
+                        clock,
+                        timeOfDay,
+                        () -> loadStartMillis[number],
+                        () -> orderOf(number),
+                        new SweptDeletions(start.sweptDeletionMillis(), () -> topology.has(Feature.TICKS))));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */
@@ -190,7 +195,14 @@ public final class Joins {
         return involved.readerOf(output) >= 0 && areAligned();
     }
 
-    /** Of a record that has just been read from one of the job's inputs, or of a timer that fires. */
+    /** Of a record that has just been read from one of the job's inputs. */
+    public SourceTime newSource(Records records, int index, ConfirmedEnds range) {
+        wantProgress();
+        return range.sourceOf(records, index)
+                .orElseGet(() -> newSource(records.timestamps()[index], range.stamperOf(records, index), range));
+    }
+
+    /** Of a timer that fires, or of such a record if the job records no windows. */
     public SourceTime newSource(long stampMillis, Stamper stamper, @Nullable InputProgress range) {
         wantProgress();
         long sentAfterMillis = switch (range) {

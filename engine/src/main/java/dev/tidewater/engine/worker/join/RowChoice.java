@@ -17,14 +17,24 @@ import java.util.function.Supplier;
  *
  * <p>There are two orders of an event and a change: that of their timestamps, and that in which they reached Kafka. A change is
  * <em>disputed</em> if the two contradict each other by more than a sound sender's delay. A record that was held up and a wrong clock
- * then look alike, and need opposite rows, so only an operator's {@link JoinOrder} can decide.
+ * then look alike, and need opposite rows, so only an operator's {@link JoinOrder} can decide. The order of arrival is that of the records'
+ * {@linkplain dev.tidewater.engine.time.RecordWindow windows}, which are the same in a backlog as in calm.
+ *
+ * <p>A change that surely came after an event is no question, however it is stamped: a job that kept up would have joined the event without it.
  */
 final class RowChoice {
+    /** Of two ranges that keep up, one may read this much later than the other. */
+    private static final long READ_JITTER_MILLIS = 100;
+
     private final JoinRule rule;
     private final RowHistory history;
     private final Summary summary;
     private final SourceTime event;
     private final long streamMillis;
+
+    /** By their timestamps it sees the changes up to this key. */
+    private final long stampedKey;
+
     private boolean hasMetDispute;
 
     /** @param streamMillis the stream's progress when the event arrived */
@@ -34,6 +44,7 @@ final class RowChoice {
         this.summary = summary;
         this.event = event;
         this.streamMillis = streamMillis;
+        this.stampedKey = history.keyOf(event.stampMillis(), summary);
     }
 
     /**
@@ -45,12 +56,14 @@ final class RowChoice {
         if (rule.goesBy(JoinOrder.STAMPS) || isExplained(event.stamper())) {
             return firstUnseen(this::seesByStamps);
         }
-        Optional<Map.Entry<Long, EarlierRow>> byArrival = firstUnseenByArrival();
+        Optional<Map.Entry<Long, EarlierRow>> byArrival = firstUnseenByArrival(this::seesByArrival);
         if (hasMetDispute && !rule.goesBy(JoinOrder.ARRIVAL)) {
             byte[] row = rowBefore(byArrival, presentRow);
             byte[] byStamps = rowBefore(firstUnseen(this::seesByStamps), presentRow);
             byte[] withoutDisputes = rowBefore(
-                    firstUnseen(change -> cameEarlier(change) ? seesByStamps(change) : seesUndisputed(change)),
+                    event.hasWindow()
+                            ? firstUnseenByArrival(this::seesUnlessDisputed)
+                            : firstUnseen(this::seesUnlessDisputed),
                     presentRow);
             if (!Arrays.equals(row, byStamps) && !Arrays.equals(row, withoutDisputes)) {
                 throw JoinOrderException.disputed(stage, event.stampMillis());
@@ -63,16 +76,15 @@ final class RowChoice {
         return unseen.map(change -> change.getValue().value()).orElseGet(presentRow);
     }
 
-    private Optional<Map.Entry<Long, EarlierRow>> firstUnseenByArrival() {
+    private Optional<Map.Entry<Long, EarlierRow>> firstUnseenByArrival(Predicate<Map.Entry<Long, EarlierRow>> sees) {
         boolean missesOlderStamps = rule.mayHaveChangesAfter(event)
-                && history.lastUpTo(event.stampMillis()).filter(this::cameLater).isPresent();
+                && history.lastUpTo(stampedKey).filter(this::cameLater).isPresent();
         long passedMillis = rule.goesBy(JoinOrder.ARRIVAL) ? summary.passedStampMillis() : -1;
-        return firstUnseenAfter(
-                Math.max(passedMillis, missesOlderStamps ? -1 : event.stampMillis()), this::seesByArrival);
+        return firstUnseenAfter(Math.max(passedMillis, missesOlderStamps ? -1 : stampedKey), sees);
     }
 
     private Optional<Map.Entry<Long, EarlierRow>> firstUnseen(Predicate<Map.Entry<Long, EarlierRow>> sees) {
-        return firstUnseenAfter(event.stampMillis(), sees);
+        return firstUnseenAfter(stampedKey, sees);
     }
 
     private Optional<Map.Entry<Long, EarlierRow>> firstUnseenAfter(
@@ -82,7 +94,7 @@ final class RowChoice {
 
     private boolean seesByStamps(Map.Entry<Long, EarlierRow> change) {
         return hasTwoOrders(change.getValue())
-                ? change.getKey() <= event.stampMillis()
+                ? isStampedFirst(change)
                         || isLoadedFor(change.getValue())
                         || rule.keptUntilMillis(change.getValue()) < streamMillis
                 : seesUndisputed(change);
@@ -95,14 +107,25 @@ final class RowChoice {
         return isDisputed ? cameEarlier : seesUndisputed(change);
     }
 
+    private boolean seesUnlessDisputed(Map.Entry<Long, EarlierRow> change) {
+        if (cameEarlier(change)) {
+            return seesByStamps(change);
+        }
+        return seesUndisputed(change) && !(event.hasWindow() && cameLater(change));
+    }
+
+    private boolean isStampedFirst(Map.Entry<Long, EarlierRow> change) {
+        return EarlierRow.stampOf(change) <= event.stampMillis();
+    }
+
     private boolean seesUndisputed(Map.Entry<Long, EarlierRow> change) {
-        return change.getKey() <= event.stampMillis() || isLoadedFor(change.getValue()) || follows(change);
+        return isStampedFirst(change) || isLoadedFor(change.getValue()) || follows(change);
     }
 
     /** Whether a change is disputed because it is stamped after the event, and came before it or may well have. */
     private boolean cameEarlier(Map.Entry<Long, EarlierRow> change) {
         EarlierRow row = change.getValue();
-        long aheadMillis = change.getKey() - event.stampMillis();
+        long aheadMillis = EarlierRow.stampOf(change) - event.stampMillis();
         long sentAfterMillis = Math.max(event.sentAfterMillis(), streamMillis);
         if (aheadMillis <= 0 || !mayBeDisputed(row) || isLoadedFor(row)) {
             return false;
@@ -111,29 +134,47 @@ final class RowChoice {
             long arrivalMillis = isPassed(change) ? Math.max(sentAfterMillis, row.replacedMillis()) : sentAfterMillis;
             return aheadMillis > row.replacedMillis() - arrivalMillis + SourceTime.SENDING_MILLIS;
         }
-        // In a backlog a stamp stands for the arrival, unless Kafka is known not to have had the event by then.
+        // In a gap a stamp stands for the arrival, unless Kafka is known not to have had the event by then.
         return !(event.isPrompt() && row.wasPrompt())
                 && sentAfterMillis != WatermarkRule.NONE
-                && event.stampMillis() < rule.timeOfDayAt(sentAfterMillis) - SourceTime.SENDING_MILLIS
-                && row.sentAfterMillis() <= event.readMillis()
-                && (row.replacedMillis() <= event.readMillis()
-                        || change.getKey() <= rule.timeOfDayAt(event.readMillis()));
+                && rule.isStampedEarly(event, sentAfterMillis)
+                && row.sentAfterMillis() <= event.arrivedByMillis()
+                && (row.replacedMillis() <= event.arrivedByMillis()
+                        || EarlierRow.stampOf(change) <= rule.timeOfDayAt(event.arrivedByMillis()));
     }
 
     /** Whether a change is disputed because it is stamped no later than the event, and came after it. */
     private boolean cameLater(Map.Entry<Long, EarlierRow> change) {
         EarlierRow row = change.getValue();
-        long behindMillis = event.stampMillis() - change.getKey();
+        long behindMillis = event.stampMillis() - EarlierRow.stampOf(change);
         return behindMillis >= 0
                 && mayBeDisputed(row)
                 && !isExplained(row.stamper())
-                && rule.isSurelyBefore(event.readMillis(), row.sentAfterMillis())
-                && behindMillis > event.readMillis() - row.sentAfterMillis() + SourceTime.SENDING_MILLIS;
+                && rule.isSurelyBefore(event.arrivedByMillis(), row.sentAfterMillis())
+                && behindMillis > event.arrivedByMillis() - row.sentAfterMillis() + SourceTime.SENDING_MILLIS;
     }
 
+    /**
+     * Whether the event counts as sent after a change. That is certain if Kafka had the change before the event's window began. Of two that
+     * were seen to arrive together, it is assumed if their timestamps are too far apart to be true, even of a sender that took its time.
+     */
     private boolean follows(Map.Entry<Long, EarlierRow> change) {
         EarlierRow row = change.getValue();
-        return isPassed(change) || event.follows(change.getKey(), row.replacedMillis(), row.wasPrompt());
+        if (isPassed(change) || row.replacedMillis() < event.sentAfterMillis()) {
+            return true;
+        }
+        return event.isPrompt()
+                && row.wasPrompt()
+                && mayHaveComeFirst(row)
+                && EarlierRow.stampOf(change) - event.stampMillis()
+                        > row.replacedMillis() - event.sentAfterMillis() + SourceTime.SENDING_MILLIS;
+    }
+
+    /** A window from a backlog may end a whole tick after its record came. One that ends with a prompt read ends soon after. */
+    private boolean mayHaveComeFirst(EarlierRow row) {
+        boolean goesByWindows = (event.isFromBacklog() || row.wasFromBacklog()) && row.stamper() != Stamper.OTHER;
+        return row.replacedMillis() <= event.arrivedByMillis() + READ_JITTER_MILLIS
+                || (goesByWindows && row.sentAfterMillis() < event.arrivedByMillis());
     }
 
     private boolean isPassed(Map.Entry<Long, EarlierRow> change) {
@@ -145,7 +186,12 @@ final class RowChoice {
     }
 
     private boolean mayBeDisputed(EarlierRow replaced) {
-        return hasTwoOrders(replaced) && (event.stamper() != Stamper.BROKER || replaced.stamper() != Stamper.BROKER);
+        return !rule.isBackfill(event) && mayDisagree(event.stamper(), replaced.stamper());
+    }
+
+    /** Whether the timestamps of two records can contradict the order of their arrival. */
+    static boolean mayDisagree(Stamper one, Stamper other) {
+        return one != Stamper.OTHER && other != Stamper.OTHER && (one != Stamper.BROKER || other != Stamper.BROKER);
     }
 
     /** What senders have kept through an outage of Kafka is a backlog, and goes by its timestamps like any other. */

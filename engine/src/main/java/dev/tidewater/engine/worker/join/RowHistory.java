@@ -4,7 +4,9 @@ import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
+import dev.tidewater.engine.worker.join.JoinState.Summary;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,18 +16,66 @@ import java.util.function.Predicate;
 /**
  * The earlier versions of one key's row, within one call. Each entry is a change's timestamp and the row that it replaced. A
  * {@link RowChoice} says which of the changes an event sees.
+ *
+ * <p>The entries are in the order of the table's log. A change that is stamped a little before those ahead of it takes their place, since no event can
+ * tell. One whose timestamp contradicts its arrival is <em>out of order</em>. It goes behind them under the next free key, so that the events which
+ * arrived before it still find their rows.
  */
-record RowHistory(MapState<Long, EarlierRow> rows) {
+record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
     private static final int MAX_SWEPT_BYTES = 256 << 10;
     private static final int BYTES_PER_ENTRY = 256;
 
     static RowHistory of(KeyState state) {
-        return new RowHistory(state.state(JoinState.ROWS));
+        return new RowHistory(state, state.state(JoinState.ROWS));
     }
 
     /** Notes a change that is stamped later than all before it. */
     void append(SourceTime change, byte[] replacedRow) {
-        rows.put(change.stampMillis(), EarlierRow.replacedBy(change, replacedRow));
+        rows.put(change.stampMillis(), EarlierRow.replacedBy(change, change.stampMillis(), replacedRow));
+    }
+
+    /** Whether a change that is stamped no later than the newest key must not take the place of any other. */
+    boolean isOutOfOrder(SourceTime change, Summary summary) {
+        if (summary.newestStampMillis() == Long.MAX_VALUE) {
+            return false;
+        }
+        if (change.stampMillis() <= summary.lastOutOfOrder()) {
+            return true;
+        }
+        EarlierRow newest = change.hasWindow() ? rows.get(summary.newestStampMillis()) : null;
+        if (newest == null || !RowChoice.mayDisagree(change.stamper(), newest.stamper())) {
+            return false;
+        }
+        long behindMillis = summary.newestStampMillis() - change.stampMillis();
+        return change.sentAfterMillis() != WatermarkRule.NONE
+                && behindMillis > newest.replacedMillis() - change.sentAfterMillis() + SourceTime.SENDING_MILLIS;
+    }
+
+    void appendOutOfOrder(SourceTime change, long key, byte[] replacedRow) {
+        rows.put(key, EarlierRow.replacedBy(change, key, replacedRow));
+        outOfOrder().removeRange(change.stampMillis(), null);
+        outOfOrder().put(change.stampMillis(), key);
+    }
+
+    /** The key up to which an event with this timestamp sees the changes, if timestamps decide: it sees the last that is stamped no later. */
+    long keyOf(long stampMillis, Summary summary) {
+        if (stampMillis >= summary.lastOutOfOrder()) {
+            return stampMillis;
+        }
+        return outOfOrder().scan(null, stampMillis + 1).descending().first().stream()
+                .mapToLong(Map.Entry::getValue)
+                .reduce(stampMillis, Math::max);
+    }
+
+    void clear(Summary summary) {
+        rows.clear();
+        if (summary.lastOutOfOrder() >= 0) {
+            outOfOrder().clear();
+        }
+    }
+
+    private MapState<Long, Long> outOfOrder() {
+        return state.state(JoinState.OUT_OF_ORDER);
     }
 
     /**
@@ -106,6 +156,11 @@ record RowHistory(MapState<Long, EarlierRow> rows) {
                 return Optional.of(entry.getValue());
             }
             bytes += BYTES_PER_ENTRY + entry.getValue().value().length;
+            long stampMillis = EarlierRow.stampOf(entry);
+            if (entry.getValue().isOutOfOrder()
+                    && entry.getKey().equals(outOfOrder().get(stampMillis))) {
+                outOfOrder().remove(stampMillis);
+            }
             onDeleted.accept(entry);
         }
         rows.clear();

@@ -153,6 +153,10 @@ public final class TableGate implements Gate {
         return recorder.seal(loop.nanos());
     }
 
+    public long sweptDeletionMillis() {
+        return join == null ? 0 : join.sweptDeletionMillis();
+    }
+
     public Optional<EndConfirmation> confirmation() {
         return isStopped ? Optional.empty() : joins.confirmationOf(input.range(), progress);
     }

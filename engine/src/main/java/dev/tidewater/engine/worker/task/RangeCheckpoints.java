@@ -183,7 +183,8 @@ public final class RangeCheckpoints {
                 notes,
                 added,
                 tables.sealBroadcastPast(),
-                tables.confirmation());
+                tables.confirmation(),
+                tables.sweptDeletionMillis() > sealed.sweptDeletionMillis() ? tables.sweptDeletionMillis() : 0);
         sealed = input.withAppendTimes(section.applyTo(sealed));
         if (groups.length > 0) {
             termContext.localFiles().uploadPace().onChanges(groups.length);

@@ -6,20 +6,34 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.Tick;
+import java.util.function.LongSupplier;
 
 /**
  * What one term's ranges share to learn the order of the job's inputs. None of it asks Kafka anything until a range needs it.
  *
  * @param wake is run when a range that waits may go on
  */
-public record InputOrder(ProgressClock clock, TableCuts cuts, TickPages ticks, CoverageSink coverage, Runnable wake) {
+public record InputOrder(
+        ProgressClock clock,
+        LongSupplier brokersMillis,
+        TableCuts cuts,
+        TickPages ticks,
+        CoverageSink coverage,
+        Runnable wake) {
     public static InputOrder of(Ports ports, Topics topics, Job job, String instance, Runnable wake) {
         ProgressClock clock = new ProgressClock(ports.loop()::wallMillis, ports.loop()::nanos);
         return new InputOrder(
                 clock,
+                ports.log()::nowMillis,
                 new TableCuts(ports, job, clock, wake),
                 new TickPages(ports, new Partition(topics.ticks(), 0), instance),
                 ports.witness(),
                 wake);
+    }
+
+    /** See {@link Tick#clockAheadMillis}. */
+    long clockAheadMillis() {
+        return clock.earliestMillis() - brokersMillis.getAsLong();
     }
 }

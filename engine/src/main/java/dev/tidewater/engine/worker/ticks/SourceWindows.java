@@ -97,33 +97,31 @@ final class SourceWindows {
     }
 
     private void resolve(long offset, int leaderEpoch, long readUntil) {
-        WindowBounds own = ownBounds(offset, leaderEpoch, readUntil);
-        if (own == null) {
+        SeenEnds.End end = ends.firstWith(offset, leaderEpoch).orElseThrow();
+        TableCuts.Found found = needsCuts ? order.cuts().foundBy(end.poll()) : null;
+        if (needsCuts && found == null) {
             return;
         }
+        long cutMillis = found == null ? end.answeredMillis() : Math.max(end.answeredMillis(), found.answeredMillis());
+        RecordWindow own = ownWindow(offset, leaderEpoch, end, cutMillis, found == null ? TableCut.NONE : found.cut());
+        long untilOffset = Math.min(readUntil, end.offset());
         if (!own.isGap()) {
-            add(offset, own.untilOffset(), own.toWindow());
+            add(offset, untilOffset, own);
             return;
         }
         isSearching = true;
-        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, lastPage, found -> {
+        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, lastPage, near -> {
             isSearching = false;
-            lastPage = found.page();
-            WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
-            RecordWindow window = own.narrowedBy(needsCuts ? ticks : ticks.withoutCuts());
+            lastPage = near.page();
+            TickWindow ticks = new TickWindow(near.ticks(), partition, offset, leaderEpoch);
+            RecordWindow window = ticks.narrow(own, cutMillis, order.clockAheadMillis(), needsCuts);
             order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
-            add(offset, Math.min(own.untilOffset(), ticks.untilOffset()), window);
+            add(offset, Math.min(untilOffset, ticks.untilOffset()), window);
             order.wake().run();
         });
     }
 
-    /** Null until the cut has been confirmed. */
-    private @Nullable WindowBounds ownBounds(long offset, int leaderEpoch, long readUntil) {
-        SeenEnds.End end = ends.firstWith(offset, leaderEpoch).orElseThrow();
-        TableCuts.Found found = needsCuts ? order.cuts().foundBy(end.poll()) : null;
-        if (needsCuts && found == null) {
-            return null;
-        }
+    private RecordWindow ownWindow(long offset, int leaderEpoch, SeenEnds.End end, long cutMillis, TableCut cut) {
         long afterMillis = offset >= forgottenBefore ? ends.lackedMillis(offset, leaderEpoch) : WatermarkRule.NONE;
         if (afterMillis == WatermarkRule.NONE && offset >= position.getAsLong()) {
             afterMillis = inheritedMillis.getAsLong();
@@ -135,13 +133,8 @@ final class SourceWindows {
             afterMillis = Math.max(afterMillis, earlier.getValue().window().afterMillis());
             cutBefore = cutBefore.laterOf(earlier.getValue().window().cutBefore());
         }
-        return new WindowBounds(
-                afterMillis,
-                end.answeredMillis(),
-                found == null ? end.answeredMillis() : Math.max(end.answeredMillis(), found.answeredMillis()),
-                cutBefore,
-                found == null ? TableCut.NONE : found.cut(),
-                Math.min(readUntil, end.offset()));
+        boolean isGap = !TickWindow.isPrompt(afterMillis, cutMillis);
+        return new RecordWindow(afterMillis, end.answeredMillis(), isGap, cutBefore, cut);
     }
 
     private void add(long offset, long untilOffset, RecordWindow window) {

@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.time.ticks.Tick;
-import dev.tidewater.engine.wire.MalformedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -188,7 +187,7 @@ public final class TickPages {
         int bytes = sofar.bytes();
         for (int i = 0; i < records.count() && records.offsets()[i] < endOffset; i++) {
             int length = records.valueLengths()[i];
-            Optional<Tick> tick = decode(records, i).filter(it -> it.instance().equals(instance));
+            Optional<Tick> tick = Tick.at(records, i).filter(it -> it.instance().equals(instance));
             if (tick.isPresent()) {
                 ticks.add(tick.get());
                 bytes += DECODED_FACTOR * length;
@@ -196,16 +195,6 @@ public final class TickPages {
             }
         }
         return new Page(List.copyOf(ticks), Math.min(records.nextOffset(), endOffset), bytes);
-    }
-
-    /** Empty for what a stranger or a later release has written. */
-    private static Optional<Tick> decode(Records records, int index) {
-        try {
-            return Tick.FORMAT.decodeIfOurs(
-                    records.data(), records.valueStarts()[index], records.valueLengths()[index]);
-        } catch (MalformedException _) {
-            return Optional.empty();
-        }
     }
 
     private void finish(long number, Page page) {
