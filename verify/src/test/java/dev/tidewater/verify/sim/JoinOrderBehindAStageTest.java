@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
@@ -21,9 +22,38 @@ class JoinOrderBehindAStageTest extends StagedJoin {
         super(joining());
     }
 
+    /** Had the stage on the way kept up, the event would have been joined before the change came. */
+    @Test
+    void aChangeThatWasHeldUpDoesNotCountForAnEventThatItHasOvertaken() {
+        overtakeAnEventWithAHeldChange();
+
+        assertHealthyWith(0L);
+    }
+
     @ParameterizedTest
     @CsvSource({"STAMPS, 1", "ARRIVAL, 0"})
-    void itAsksAboutAChangeThatWasHeldUpAndStillOvertookAnEvent(JoinOrder answer, long row) {
+    void itCountsOnlyByStamps(JoinOrder answer, long row) {
+        order(new Remedy.OrderJoin("joined", answer));
+
+        overtakeAnEventWithAHeldChange();
+
+        assertHealthyWith(row);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"STAMPS, 1", "ARRIVAL, 0"})
+    void atLevel2TheJoinAsksAboutIt(JoinOrder answer, long row) {
+        JoinOrderBehindAStageTest job = new JoinOrderBehindAStageTest();
+        job.cluster.pinFeatureLevel(2);
+        job.start();
+
+        job.overtakeAnEventWithAHeldChange();
+        job.answerAsAdvised(answer);
+
+        job.assertHealthyWith(row);
+    }
+
+    private void overtakeAnEventWithAHeldChange() {
         Runnable mend = cluster.kafka().takeOffline(Cluster.TOPICS.control().replace("control", "to.detour"));
         produce(INPUT, 0, 0);
         pass(2);
@@ -31,9 +61,6 @@ class JoinOrderBehindAStageTest extends StagedJoin {
         pass(2);
         mend.run();
         pass(10);
-        answerAsAdvised(answer);
-
-        assertHealthyWith(row);
     }
 
     @Test

@@ -194,15 +194,16 @@ class JoinOrderTest extends StagedJoin {
     /** The first event is known to be stamped too early, so it sees every change that may have come before it. */
     @ParameterizedTest
     @CsvSource({"ARRIVAL, 2", "STAMPS, 1"})
-    void byArrivalAKeyInABacklogDoesNotGoBackToAnEarlierRow(JoinOrder answer, long row) {
+    void byArrivalAKeyInAGapDoesNotGoBackToAnEarlierRow(JoinOrder answer, long row) {
         order(new Remedy.OrderJoin("joined", answer));
-        Runnable resume = worker().loop().pause();
+        List<Runnable> resumptions =
+                cluster.machines().stream().map(machine -> machine.loop().pause()).toList();
         pass(1);
         produce(INPUT, 0, 5_000);
         produce(INPUT, 0, 0);
         pass(1);
         produce(ROWS, 2, 0);
-        resume.run();
+        resumptions.forEach(Runnable::run);
         pass(30);
 
         assertHealthyWith(row, row);
@@ -358,11 +359,7 @@ class JoinOrderTest extends StagedJoin {
         pass(10);
         sendAnOldEventAfterAChangeUntil(() -> cluster.boot(worker()));
 
-        assertThat(laterResults()).hasSize(1);
-        KnownBug.expectFailure(
-                "KN2a",
-                "but was: 1L",
-                () -> assertThat(laterResults().getFirst()).isEqualTo(2));
+        assertHealthyWith(2L);
     }
 
     /** The event is stamped 0.8 s before the change. */

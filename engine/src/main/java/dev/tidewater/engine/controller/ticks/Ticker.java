@@ -37,7 +37,8 @@ public final class Ticker {
 
     /**
      * A leader that has not heard its predecessor's clock takes it from the last tick, before it writes one. If all nodes forgot a leap,
-     * its ticks would date new records before those that the joins still hold.
+     * its ticks would date new records before those that the joins still hold. That tick may be an earlier job's, whose savepoint this one
+     * has started from.
      */
     private enum Recall {
         DUE,
@@ -156,8 +157,7 @@ public final class Ticker {
             recall = Recall.READING;
             writer.readLast(
                     last -> {
-                        last.filter(tick -> tick.instance().equals(instance))
-                                .ifPresent(
+                        last.ifPresent(
                                         tick -> clock.recall(tick, ports.log().nowMillis()));
                         recall = Recall.DONE;
                     },
@@ -178,7 +178,13 @@ public final class Ticker {
                 && ends.stream().allMatch(topic -> topic.unconfirmed().isEmpty());
         troubleMillis = hasWatched ? troubleMillis : answeredMillis;
         lastAskedMillis = askedMillis;
-        long clockAheadMillis = now.get().earliestMillis() - ports.log().nowMillis();
+        long clockAheadMillis = now.get().earliestMillis() - latestTimeOfDay();
         writer.write(new Tick(instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis));
+    }
+
+    /** After a suspension both the clock and what is known of the brokers' time are behind, and only the machine's own time of day shows it. */
+    private long latestTimeOfDay() {
+        long brokersMillis = ports.log().nowMillis();
+        return ports.log().isTimeInDoubt() ? Math.max(brokersMillis, ports.loop().wallMillis()) : brokersMillis;
     }
 }

@@ -136,9 +136,10 @@ public final class ConfirmedEnds implements InputProgress {
         long stampMillis = records.timestamps()[index];
         long afterOfDay = timeOfDayAt(afterMillis);
         long byOfDay = timeOfDay.nowMillis() - (readMillis - byMillis);
+        boolean isEarly = SourceTime.isEarly(stampMillis, afterOfDay);
         // What the range's own confirmations show to be stamped early stays a question, whatever the controllers have
         // missed.
-        boolean mayBeExplained = window.troubleMillis() != WatermarkRule.NONE
+        boolean mayBeExplained = isEarly && window.troubleMillis() != WatermarkRule.NONE
                 && !SourceTime.isEarly(stampMillis, timeOfDayAt(ownMillis));
         long troubleMillis =
                 mayBeExplained ? byOfDay - (window.byMillis() - window.troubleMillis()) : WatermarkRule.NONE;
@@ -149,8 +150,7 @@ public final class ConfirmedEnds implements InputProgress {
                 /* isLoaded= */ false,
                 stamperOf(records, index, afterOfDay, byOfDay, troubleMillis),
                 byMillis,
-                SourceTime.isEarly(stampMillis, afterOfDay)
-                        ? SourceTime.Dating.BY_WINDOW_AFTER_STAMP
+                isEarly ? SourceTime.Dating.BY_WINDOW_AFTER_STAMP
                         : SourceTime.Dating.BY_WINDOW));
     }
 

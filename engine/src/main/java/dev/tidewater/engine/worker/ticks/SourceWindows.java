@@ -113,8 +113,8 @@ final class SourceWindows {
         TickSearch.run(order.ticks(), partition, offset, leaderEpoch, lastPage, near -> {
             isSearching = false;
             lastPage = near.page();
-            TickWindow ticks = new TickWindow(near.ticks(), partition, offset, leaderEpoch);
-            RecordWindow window = ticks.narrow(own, cutMillis, order.clockAheadMillis(), needsCuts);
+            TickWindow ticks = new TickWindow(near.ticks(), partition, offset, leaderEpoch, order.clockAheadMillis());
+            RecordWindow window = ticks.narrow(own, cutMillis, needsCuts);
             order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
             add(offset, Math.min(untilOffset, ticks.untilOffset()), window);
             order.wake().run();

@@ -6,34 +6,37 @@ import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.Tick;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
-/** What some ticks say of the arrival of one record, and of those behind it that came with it. */
+/**
+ * What some ticks say of the arrival of one record, and of those behind it that came with it.
+ *
+ * <p>Two readings of the progress clock can be compared only if it was equally far ahead of the time of day at both. Otherwise it may have leapt
+ * in between, or one of them may have missed a leap, or a time of day may be wrong. Each comparison therefore allows for the difference.
+ */
 final class TickWindow {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Partition partition;
+    private final long clockAheadMillis;
     private final List<Tick> lacking;
     private final List<Tick> having;
-    private final Optional<Tick> lastLacking;
-    private final Optional<Tick> firstHaving;
 
-    TickWindow(List<Tick> ticks, Partition partition, long offset, int leaderEpoch) {
+    /** Those that have it, and were answered promptly after one that lacked it was asked. */
+    private final List<Tick> prompt;
+
+    /** @param clockAheadMillis see {@link Tick#clockAheadMillis}; as it is for the reader now */
+    TickWindow(List<Tick> ticks, Partition partition, long offset, int leaderEpoch, long clockAheadMillis) {
         this.partition = partition;
+        this.clockAheadMillis = clockAheadMillis;
         this.lacking = ticks.stream()
                 .filter(tick -> tick.lacks(partition, offset, leaderEpoch))
-                .toList();
+                .toList()
+                .reversed();
         this.having = ticks.stream()
                 .filter(tick -> tick.has(partition, offset, leaderEpoch))
                 .toList();
-        this.firstHaving = having.stream().min(Comparator.comparingLong(Tick::answeredMillis));
-        long byMillis = firstHaving.map(Tick::answeredMillis).orElse(NEVER);
-        // One that seems to be from after the record's arrival had another clock.
-        this.lastLacking = lacking.stream()
-                .filter(tick -> tick.askedMillis() <= byMillis)
-                .max(Comparator.comparingLong(Tick::askedMillis));
+        this.prompt = having.stream().filter(this::followsALackPromptly).toList();
     }
 
     static boolean isPrompt(long afterMillis, long millis) {
@@ -47,24 +50,18 @@ final class TickWindow {
 
     /**
      * Narrows what a range has seen itself. Cuts are offsets, and hold whatever the clocks say. The ticks' times count only if they overlap the
-     * range's own. They are widened by as much as the progress clock may have leapt since, or may have forgotten of a leap.
+     * range's own.
      *
      * @param ownCutMillis when the range's own cut was answered
-     * @param clockAheadMillis see {@link Tick#clockAheadMillis}; as it is now
      */
-    RecordWindow narrow(RecordWindow own, long ownCutMillis, long clockAheadMillis, boolean needsCuts) {
-        long ticksAfter = lastLacking
-                .map(tick -> tick.askedMillis() + Math.min(0, clockAheadMillis - tick.clockAheadMillis()))
-                .orElse(WatermarkRule.NONE);
-        long ticksBy = firstHaving
-                .map(tick -> tick.answeredMillis() + Math.max(0, clockAheadMillis - tick.clockAheadMillis()))
-                .orElse(NEVER);
-        boolean doClocksAgree = ticksAfter <= own.byMillis() && own.afterMillis() <= ticksBy;
+    RecordWindow narrow(RecordWindow own, long ownCutMillis, boolean needsCuts) {
+        long ticksAfter = lacking.stream().mapToLong(this::afterMillisOf).max().orElse(WatermarkRule.NONE);
+        long ticksBy = having.stream().mapToLong(this::byMillisOf).min().orElse(NEVER);
+        boolean doClocksAgree = Math.max(ticksAfter, own.afterMillis()) <= Math.min(ticksBy, own.byMillis());
         long after = doClocksAgree ? Math.max(own.afterMillis(), ticksAfter) : own.afterMillis();
         long by = doClocksAgree ? Math.min(own.byMillis(), ticksBy) : own.byMillis();
         boolean isOwnPrompt = isPrompt(after, ownCutMillis);
-        boolean areTicksPrompt =
-                firstHaving.filter(this::isPrompt).isPresent() || (doClocksAgree && isPrompt(after, ticksBy));
+        boolean areTicksPrompt = !prompt.isEmpty() || (doClocksAgree && isPrompt(after, ticksBy));
         TableCut cut = own.cut();
         if (needsCuts && (areTicksPrompt || !isOwnPrompt)) {
             cut = areTicksPrompt == isOwnPrompt ? cut().earlierOf(own.cut()) : cut();
@@ -78,46 +75,48 @@ final class TickWindow {
                 doClocksAgree ? troubleMillis(by) : WatermarkRule.NONE);
     }
 
-    private boolean isPrompt(Tick withRecord) {
-        return lastLacking
-                .filter(tick -> isPrompt(tick.askedMillis(), withRecord.answeredMillis()))
-                .isPresent();
+    private long afterMillisOf(Tick tick) {
+        return tick.askedMillis() + Math.min(0, clockAheadMillis - tick.clockAheadMillis());
+    }
+
+    private long byMillisOf(Tick tick) {
+        return tick.answeredMillis() + Math.max(0, clockAheadMillis - tick.clockAheadMillis());
+    }
+
+    private static long doubtBetween(Tick one, Tick other) {
+        return Math.abs(one.clockAheadMillis() - other.clockAheadMillis());
+    }
+
+    private boolean followsALackPromptly(Tick tick) {
+        for (Tick earlier : lacking) {
+            if (earlier.askedMillis() <= tick.answeredMillis()
+                    && isPrompt(earlier.askedMillis(), tick.answeredMillis() + doubtBetween(earlier, tick))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A table that the first tick left out may come from another, unless that would make its version too late. */
     private TableCut cut() {
-        boolean isGap = firstHaving.filter(this::isPrompt).isEmpty();
-        TableCut cut = TableCut.NONE;
-        for (Tick tick : having) {
-            cut = isGap || isPrompt(tick) ? cut.earlierOf(tick.cut()) : cut;
-        }
-        return cut;
+        return (prompt.isEmpty() ? having : prompt).stream().map(Tick::cut).reduce(TableCut.NONE, TableCut::earlierOf);
     }
 
-    /** The last tick that lacks the record may still have found its tables after the record had come. */
+    /** The last tick that lacks the record may still have found its tables after the record had come. One that had ended before it began has not. */
     private TableCut cutBefore() {
-        long afterMillis = lastLacking.map(Tick::askedMillis).orElse(WatermarkRule.NONE);
-        TableCut cut = TableCut.NONE;
-        for (Tick tick : lacking) {
-            cut = tick.answeredMillis() <= afterMillis ? tick.cut().laterOf(cut) : cut;
-        }
-        return cut;
+        return lacking.reversed().stream()
+                .filter(tick -> lacking.stream()
+                        .anyMatch(later -> tick.answeredMillis() + doubtBetween(tick, later) <= later.askedMillis()))
+                .map(Tick::cut)
+                .reduce(TableCut.NONE, (earlier, later) -> later.laterOf(earlier));
     }
 
-    /** It is enough that one controller has watched Kafka take records. The time keeps its distance from the window's end. */
+    /** It is enough that one controller has watched Kafka take records up to the window's end. */
     private long troubleMillis(long byMillis) {
-        if (firstHaving.isEmpty()) {
-            return lastLacking.isEmpty() ? WatermarkRule.NONE : byMillis - calmMillisOf(lastLacking.get());
-        }
-        return byMillis
-                - having.stream()
-                        .filter(tick -> isPrompt(firstHaving.get().askedMillis(), tick.answeredMillis()))
-                        .mapToLong(TickWindow::calmMillisOf)
-                        .max()
-                        .orElse(0);
-    }
-
-    private static long calmMillisOf(Tick tick) {
-        return tick.answeredMillis() - tick.troubleMillis();
+        List<Tick> nearest = prompt.isEmpty() ? (having.isEmpty() ? lacking : having).stream().limit(1).toList() : prompt;
+        return nearest.stream()
+                .mapToLong(tick -> byMillis - (tick.answeredMillis() - tick.troubleMillis()))
+                .min()
+                .orElse(WatermarkRule.NONE);
     }
 }

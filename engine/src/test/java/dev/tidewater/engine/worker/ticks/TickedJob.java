@@ -56,6 +56,11 @@ abstract class TickedJob {
         }
 
         @Override
+        public long nowMillis() {
+            return TickedJob.this.nowMillis();
+        }
+
+        @Override
         public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
             if (answers(partition, then)) {
                 extent(partition, then);

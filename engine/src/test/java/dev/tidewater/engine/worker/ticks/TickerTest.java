@@ -52,7 +52,7 @@ class TickerTest extends TickedJob {
         assertThat(questions).isEmpty();
 
         ticker.follow(layoutOf("this"));
-        pass(100);
+        pass(250);
 
         assertThat(written).isNotEmpty();
     }
