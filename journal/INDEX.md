@@ -41,6 +41,7 @@
 - [The disk as a cache](decisions/disk-as-a-cache.md)
 - [Draining on SIGTERM](decisions/draining.md)
 - [Filters of map entries](decisions/entry-filters.md)
+- [Every window holds its late records](decisions/every-window-holds.md)
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Exact inputs, and one identity for a key](decisions/exact-inputs-and-keys.md)
 - [A skip of an operator's timer gives up one thing](decisions/exact-skips.md)
@@ -114,6 +115,7 @@
 - [Leaving a slow machine](decisions/slow-workers.md)
 - [A cache that is a tenth of the state](decisions/small-caches.md)
 - [Small files, purged where the dead bytes are](decisions/small-files.md)
+- [One state for all spellings of a key](decisions/spellings-of-a-key.md)
 - [Going on past a stalled output partition](decisions/stalled-outputs.md)
 - [Work that ends a backlog needs nothing that the backlog has used up](decisions/stalls-and-backlogs.md)
 - [A join asks whether to go by timestamps or by arrival](decisions/stamps-or-arrival.md)
@@ -138,6 +140,7 @@
 - [Watermarks, and stages](decisions/watermarks.md)
 - [A weak old owner](decisions/weak-old-owners.md)
 - [What a plan may move](decisions/what-a-plan-may-move.md)
+- [Stating a rule where no answer can be known](decisions/what-the-job-cannot-know.md)
 - [Reading a whole history](decisions/whole-histories.md)
 - [Headers, offsets and tombstones](decisions/whole-records.md)
 - [Windows, joins and time to live](decisions/windows-and-joins.md)
@@ -256,7 +259,7 @@
 - [CL10. A serde's closed connection made dead letters](bugs/bug-CL10-serde-outage.md)
 - [CL11. A soft-deleted reference made a record wait for ever](bugs/bug-CL11-avro-deleted-reference.md)
 - [CL12. Two versions of one Avro reference stopped the job](bugs/bug-CL12-two-versions-of-a-reference.md)
-- [CL13. Two spellings of a key have two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
+- [CL13. Two spellings of a key had two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
 - [CL14. An output's keys moved if somebody else registered their new schema](bugs/bug-CL14-key-id-registered-by-others.md)
 - [CL15. The Connect example turned a NULL into its column's default](bugs/bug-CL15-connect-null-as-default.md)
 - [CL2. With named ids, a key's state started afresh under a second id](bugs/bug-CL2-named-ids-split-a-key.md)
@@ -512,6 +515,7 @@
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
+- [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
 - [OX1. A new join got an empty table if a kept stage followed it](bugs/bug-OX1-new-join-gets-an-empty-table.md)
 - [OX2. An added table gave a kept join's backlog rows from its future](bugs/bug-OX2-added-table-moves-a-load.md)
 - [OX3. An import let a kept join go on with another table's rows](bugs/bug-OX3-import-gives-a-join-another-table.md)
@@ -572,6 +576,8 @@
 - [RC1. A slow follower and a small limit on batches together make a job fall behind](bugs/bug-RC1-checks-that-ask-too-much.md)
 - [RC2. A comma in a broker's path scattered its data](bugs/bug-RC2-comma-in-a-brokers-path.md)
 - [RC3. A backlog of large records in one partition took over three minutes](bugs/bug-RC3-slow-backlog-of-large-records.md)
+- [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
+- [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
 - [S1. Restarts while the store took no uploads left a range that no worker could load](bugs/bug-S1-unsaved-spans.md)
 - [S10. Values of a little over 1 MiB ran a worker out of memory after a failover](bugs/bug-S10-values-over-a-mebibyte.md)
 - [S2. An `Error` from a job's code killed every worker in turn](bugs/bug-S2-errors-kill-workers.md)
@@ -587,6 +593,11 @@
 - [ST1. A spreadsheet's offsets were misread](bugs/bug-ST1-offsets-from-a-spreadsheet.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
+- [SV1. An import connected stages whose watermarks differed](bugs/bug-SV1-import-connects-stages-in-different-times.md)
+- [SV2. An import let a new reader repeat a topic's records](bugs/bug-SV2-import-repeats-through-a-new-reader.md)
+- [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
+- [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
+- [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
@@ -683,6 +694,7 @@
 - [TW3. Events from before a job's first worker see later broadcast rows](bugs/bug-TW3-lookups-before-the-first-worker.md)
 - [TW5. A deposed leader crashed on its successor's checkpoints](bugs/bug-TW5-deposed-leader-takes-another-range.md)
 - [TW6. After a growth, timing decided which events are late](bugs/bug-TW6-lateness-after-a-growth.md)
+- [TW7. After a move, a lookup behind a `join` sees later rows](bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md)
 - [TX1. A broadcast lookup behind a `join` forgot a slow clock](bugs/bug-TX1-a-lookup-behind-a-join-forgets-a-slow-clock.md)
 - [TX2. After an election, a broadcast lookup forgot a slow clock](bugs/bug-TX2-an-election-excuses-a-slow-clock.md)
 - [TX3. Once a broadcast table had been compacted, a short restart stopped the job](bugs/bug-TX3-an-old-gap-stops-a-restart.md)
@@ -701,6 +713,9 @@
 - [UP2. Protobuf in a registry gave wrong values in three more ways](bugs/bug-UP2-protobuf-gaps.md)
 - [UP3. `skip-record --dead-letter` for a stage with no dead letters ended the leader](bugs/bug-UP3-mistaken-skip-ends-the-leader.md)
 - [UP5. After a rejected login, the consumer group stood still for five minutes](bugs/bug-UP5-group-stands-still-after-a-rejected-login.md)
+- [US1. With a time to live in event time, a late event's repeat was charged twice](bugs/bug-US1-late-repeat-charged-twice.md)
+- [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
+- [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)
 - [V3. After a move or a pause, a key's old request can end after its later ones](bugs/bug-V3-old-request-after-a-move.md)

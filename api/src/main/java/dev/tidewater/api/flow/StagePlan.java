@@ -11,6 +11,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.Combiner;
+import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.ArrayList;
@@ -48,7 +49,10 @@ final class StagePlan<K, V> {
     private boolean isTable;
     private boolean makesTable;
     private boolean leadsToTable;
-    private boolean leadsToErasure;
+
+    /** Its operators of a lesser {@linkplain Chain depth} lead to one that takes late records in turn. */
+    private int turnsDepth;
+
     private boolean hasChain;
     private boolean needsEveryRecord;
     private boolean keepsSourceKey;
@@ -105,13 +109,20 @@ final class StagePlan<K, V> {
         }
     }
 
-    void leadToErasure() {
-        leadsToErasure = true;
-        senders.stream().filter(sender -> !onlyRows.contains(sender)).forEach(StagePlan::leadToErasure);
+    /**
+     * Says that this stage's records reach an erasure or a window with updates, which places a late one by the watermark that it met.
+     *
+     * @param depth that operator's, or the highest number if it is in a later stage
+     */
+    void leadToTurnsAt(int depth) {
+        turnsDepth = Math.max(turnsDepth, depth);
+        senders.stream()
+                .filter(sender -> !onlyRows.contains(sender))
+                .forEach(sender -> sender.leadToTurnsAt(Integer.MAX_VALUE));
     }
 
-    boolean leadsToErasure() {
-        return leadsToErasure;
+    boolean leadsToTurnsFrom(int depth) {
+        return depth < turnsDepth;
     }
 
     void needEveryRecord() {
@@ -215,6 +226,7 @@ final class StagePlan<K, V> {
     }
 
     Stage<?, ?> build() {
+        builder.usingKeysFor(keyUse());
         if (passesLateOn && !hasLateFunction) {
             hasLateFunction = true;
             builder.onLate((key, value, context) -> input.accept(key, value, new LateCall(context)));
@@ -258,6 +270,16 @@ final class StagePlan<K, V> {
             });
         }
         return settings();
+    }
+
+    private KeyUse keyUse() {
+        if (operators.stream()
+                .anyMatch(placed -> placed.operator() instanceof Processing<K, ?, ?> own && own.handlesTimers())) {
+            return KeyUse.TIMERS_AMONG_EVENTS;
+        }
+        Stage<?, ?> own = settings();
+        boolean hasOwnLateFunction = own.onLate().size() > (hasLateFunction ? 1 : 0);
+        return operators.isEmpty() && own.states().isEmpty() && !hasOwnLateFunction ? KeyUse.NONE : KeyUse.STATE;
     }
 
     /** This waits until the stage is whole, since until then what its author has declared cannot be told from the operators'. */

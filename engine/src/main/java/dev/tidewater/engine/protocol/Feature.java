@@ -38,6 +38,12 @@ public enum Feature {
     SOURCE_MARKS(2),
 
     /**
+     * Every window holds the records that were late for it, and a table's changes carry marks. An older build would merge a held record
+     * twice, and take a marked change for an event or an erasure.
+     */
+    LATE_TURNS(3),
+
+    /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.
      */
@@ -119,6 +125,15 @@ public enum Feature {
 
     /** The control log and savepoints hold the schema ids that each output's keys are written with. An older build would forget them. */
     RECORDED_KEY_IDS(2),
+
+    /**
+     * A new stage whose keys have several spellings is re-keyed or checked. An older build would find its state by the senders' bytes, or
+     * refuse the job.
+     */
+    KEY_LAYOUTS(3),
+
+    /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
+    SAVED_TIMER_SKIPS(3),
 
     /** A heartbeat has figures for each stage. */
     STAGE_VITALS(1),

@@ -10,7 +10,9 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.StoredExpiry;
+import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.StageIds;
@@ -106,8 +108,24 @@ public final class StageLayout {
         return idOf(Keys.partition(stage.partitioner(), key, 0, key.length, partitions()));
     }
 
-    /** What a join keeps while one of its sides is ahead, if this is the name of some. An export has it as bytes. */
-    public Optional<State> ofJoin(String name) {
+    /** A re-keyed stage would never find a key in another spelling than its codec's. */
+    public byte[] asStored(byte[] key) {
+        return stage.keyLayout() == KeyLayout.REKEYED ? respelt(stage.keyCodec(), key) : key;
+    }
+
+    private static <K> byte[] respelt(Codec<K> codec, byte[] key) {
+        try {
+            return codec.encode(codec.decode(key, 0, key.length));
+        } catch (RuntimeException e) {
+            throw new IllegalArgumentException("its key does not suit its codec: " + e.getMessage(), e);
+        }
+    }
+
+    /** What a join or a window keeps in no schema while it holds records, if this is the name of some. An export has it as bytes. */
+    public Optional<State> ofHeldRecords(String name) {
+        if (name.equals(StoredFormats.HELD.name())) {
+            return Optional.of(new State(StoredFormats.HELD, Optional.empty()));
+        }
         Optional<State> state = JoinState.AS_BYTES.stream()
                 .filter(spec -> stage.tableLookup() != null && spec.name().equals(name))
                 .findAny()

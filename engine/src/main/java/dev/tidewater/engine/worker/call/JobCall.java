@@ -27,6 +27,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StateAt;
@@ -67,6 +68,7 @@ import dev.tidewater.engine.worker.state.WriteSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -78,7 +80,8 @@ import org.jspecify.annotations.Nullable;
  * Calls the job's code for one key and keeps what it did apart, so that a call takes effect whole or not at all. Calls that
  * are under way together each have one of these; afterwards it is used again.
  */
-public final class JobCall<K, V> implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats {
+public final class JobCall<K, V>
+        implements Context, SourceMark.Carrier, SkippedTimer.Carrier, StoredFormats, SentRecord.Source {
     private static final int HUGE_KEY_BYTES = 1 << 20;
 
     private final class Misses implements CallState.Misses {
@@ -165,7 +168,7 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         this.stage = stage;
         this.lookups = new CallLookups(stage);
-        this.marker = new SourceMarker(job, stage);
+        this.marker = new SourceMarker(job, stage, () -> features.has(Feature.LATE_TURNS));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -193,6 +196,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     @Override
     public boolean notesEarlyTimers() {
         return features.has(Feature.NOTED_EARLY_TIMERS);
+    }
+
+    @Override
+    public boolean holdsEveryCorrection() {
+        return features.has(Feature.LATE_TURNS);
     }
 
     void placeBy(SourcePlace.Finder ofRange) {
@@ -445,6 +453,11 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                 : Optional.of(WholeRecords.read(layout.locate(partition), Objects.requireNonNull(records), index));
     }
 
+    @Override
+    public SentRecord sentRecord(int call) {
+        return WholeRecords.asSent(layout.locate(partition), Objects.requireNonNull(records), index, call);
+    }
+
     /** The exact limit is checked at the end. This only stops a call before it fills the heap. */
     private void limitEmissions() {
         if (emissions.bytes() > 4L * Settings.MAX_EVENT_BYTES) {
@@ -528,7 +541,8 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
     }
 
     private void check(StateSpec spec) {
-        if (stage.isInternal() && JoinState.includes(spec.name())) {
+        if ((stage.isInternal() && JoinState.includes(spec.name()))
+                || spec.name().equals(StoredFormats.HELD.name())) {
             return;
         }
         Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
@@ -623,6 +637,10 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
+        if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes())) {
+            refusal = KeyCheck.refusal(stage);
+            throw refusal;
+        }
         if (isTooLate(batch)) {
             for (int i = 0; i < stage.onLate().size(); i++) {
                 if (i > 0) {
@@ -630,11 +648,20 @@ public final class JobCall<K, V> implements Context, SourceMark.Carrier, Skipped
                     decodedKey = decodeKey(batch, index);
                     value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
                 }
-                boolean keepsItsTime = versionLoads != null
-                        && batch.offsets()[index] < versionLoads.endOf(partition)
-                        && i == stage.onLate().size() - 1;
-                // By its own partition's watermark, it could come after what its key has since sent to a new one.
+                boolean isLast = i == stage.onLate().size() - 1;
+                boolean keepsItsTime =
+                        isLast && versionLoads != null && batch.offsets()[index] < versionLoads.endOf(partition);
+                // Its own partition's watermark may be higher. That goes in the mark, since its key's next change may
+                // pull it ahead.
                 timestampMillis = keepsItsTime ? timestampMillis : Math.max(timestampMillis, watermark.millis() + 1);
+                if (isLast) {
+                    sourceMark = marker.markOfChange(
+                            batch,
+                            index,
+                            keepsItsTime ? OptionalLong.empty() : OptionalLong.of(timestampMillis),
+                            watermark,
+                            places);
+                }
                 stage.onLate().get(i).process(decodedKey, value, this);
             }
             return false;
