@@ -13,4 +13,4 @@ It was found in an outside test of 9d552cb60. With `linger.ms=1000`, 20 of 15,78
 - Behind a `keyBy`. A key's events then come from several partitions, and one that reaches the join later may have reached Kafka much earlier. It would get a row from its future whenever its partition was behind.
 - To a backfill and to what a timer emits, whose stamps do not say when they were sent. Nor to events that a broker has stamped, whose stamps are their arrival.
 
-**Test.** `JoinOrderTest.byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow` and `byArrivalAKeyInABacklogDoesNotGoBackToAnEarlierRow` failed before.
+**Test.** `JoinOrderTest.byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow` and `byArrivalAKeyInAGapDoesNotGoBackToAnEarlierRow` failed before.

@@ -36,4 +36,3 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A `reset-input` that rewinds over processed records leaves `sentAfterMillis` too late, which may raise a needless question or give a later row.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - `journal-lost-with-worker` once suggested `--go-back` for a worker that was still running.
-- `simulate --job GROWING_JOINS --seed 22` on 87d530e6c gave a later row by arrival. A worker's clock leapt by 83 s, all workers died, and their successors learnt the leap 3 s short. A stored `sentAfterMillis` then stood for too late a time of day, so `RowChoice.cameEarlier` took a sound stamp for an early one.

@@ -193,15 +193,7 @@ public final class AlignedJoin<K, V> {
             return false;
         }
         input.rule().onChange(change);
-        Summary after = summary.afterChange(change.stampMillis());
-        if (change.stampMillis() > summary.newestStampMillis()) {
-            history.append(change, presentRow());
-        } else if (history.isOutOfOrder(change, summary)) {
-            after = summary.afterChangeOutOfOrder(summary.newestStampMillis() + 1);
-            history.appendOutOfOrder(change, after.newestStampMillis(), presentRow());
-        } else if (!history.supersedeFrom(change.stampMillis(), summary.newestStampMillis(), isPast(input, summary))) {
-            history.append(change, presentRow());
-        }
+        Summary after = history.add(change, summary, this::presentRow, () -> isPast(input, summary));
         if (summary.isResting()) {
             context.timers().cancel(sweepAfter(summary.restsFromMillis(), REST_MILLIS));
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.join;
 
+import java.util.function.Supplier;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
@@ -29,13 +30,29 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
         return new RowHistory(state, state.state(JoinState.ROWS));
     }
 
-    /** Notes a change that is stamped later than all before it. */
-    void append(SourceTime change, byte[] replacedRow) {
+    /**
+     * Notes the table's next change, and returns the summary that follows.
+     *
+     * @param isPast see {@link #supersedeFrom}
+     */
+    Summary add(SourceTime change, Summary summary, Supplier<byte[]> replacedRow, Supplier<Predicate<Map.Entry<Long, EarlierRow>>> isPast) {
+        long newest = summary.newestStampMillis();
+        if (change.stampMillis() <= newest && isOutOfOrder(change, summary)) {
+            appendOutOfOrder(change, newest + 1, replacedRow.get());
+            return summary.afterChangeOutOfOrder(newest + 1);
+        }
+        if (change.stampMillis() > newest || !supersedeFrom(change.stampMillis(), newest, isPast.get())) {
+            append(change, replacedRow.get());
+        }
+        return summary.afterChange(change.stampMillis());
+    }
+
+    private void append(SourceTime change, byte[] replacedRow) {
         rows.put(change.stampMillis(), EarlierRow.replacedBy(change, change.stampMillis(), replacedRow));
     }
 
     /** Whether a change that is stamped no later than the newest key must not take the place of any other. */
-    boolean isOutOfOrder(SourceTime change, Summary summary) {
+    private boolean isOutOfOrder(SourceTime change, Summary summary) {
         if (summary.newestStampMillis() == Long.MAX_VALUE) {
             return false;
         }
@@ -51,7 +68,7 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
                 && behindMillis > newest.replacedMillis() - change.sentAfterMillis() + SourceTime.SENDING_MILLIS;
     }
 
-    void appendOutOfOrder(SourceTime change, long key, byte[] replacedRow) {
+    private void appendOutOfOrder(SourceTime change, long key, byte[] replacedRow) {
         rows.put(key, EarlierRow.replacedBy(change, key, replacedRow));
         outOfOrder().removeRange(change.stampMillis(), null);
         outOfOrder().put(change.stampMillis(), key);
@@ -85,7 +102,7 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
      *     An event that was held up may yet need the row that they replaced, if the join comes to go by stamps
      * @return false if it has taken no change's place
      */
-    boolean supersedeFrom(long stampMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isPast) {
+    private boolean supersedeFrom(long stampMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isPast) {
         Optional<Map.Entry<Long, EarlierRow>> past =
                 changesAfter(stampMillis - 1).first().filter(isPast);
         Optional<Map.Entry<Long, EarlierRow>> oldest = firstUnseen(stampMillis - 1, newestStampMillis, isPast);

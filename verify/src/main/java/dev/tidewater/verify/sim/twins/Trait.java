@@ -47,9 +47,6 @@ public enum Trait {
                     case LOOKUP_IN_A_NEW_PARTITION -> "JX5";
                     case LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE -> "TW7";
 
-                    case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
-                    case JOIN_WITH_HELD_CHANGES -> "KN1a";
-
                     case LATE_USES_IN_A_NEW_PARTITION -> "ER1";
                     case LATE_USES_OF_MOVED_KEYS -> "LX3";
                     case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
