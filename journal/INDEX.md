@@ -101,6 +101,7 @@
 - [Reads that never go back in time](decisions/reads.md)
 - [A codec for any record](decisions/record-codec.md)
 - [Recording the schema id of an output's keys](decisions/recording-key-ids.md)
+- [Recording the order of the inputs](decisions/recording-the-order-of-inputs.md)
 - [Ways out for a blocked job, and skipping one record](decisions/remedies.md)
 - [Restarts with the disk intact](decisions/restarts.md)
 - [Run files](decisions/run-files.md)
@@ -636,6 +637,7 @@
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)
 - [TJ1. Another field's getter let a null in JSON state come back as a default](bugs/bug-TJ1-another-getter-excused-a-null.md)
 - [TJ2. A getter's default still blocked its range if the class had no setter](bugs/bug-TJ2-default-in-a-class-with-no-setter.md)
+- [TK1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TK1-a-forgotten-leap-makes-a-stamp-early.md)
 - [TK1. An outage and a compacted table gave wrong joins](bugs/bug-TK1-compacted-table.md)
 - [TK10. An upgrade of an Avro schema could change stored values](bugs/bug-TK10-avro-resolutions.md)
 - [TK11. A job that was blocked on its first record skipped what retention deleted](bugs/bug-TK11-blocked-on-the-first-record.md)

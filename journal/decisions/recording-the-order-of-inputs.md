@@ -36,6 +36,7 @@ Each of these mends one thing by itself.
 - **A controller's monotonic clock is enough.** `JOINS` seed 22 suspended a standby for 2.7 s. Its next tick dated a record 1.1 s before it was sent, and an event missed a change. The brokers' time is also behind after a suspension, so the tick now goes by the machine's own time of day until an append has been answered.
 - **The reader's word that a timestamp is early is enough.** `STOPPED_JOINS` seed 103 had a reader whose time of day was 0.6 s ahead. The join's node must now agree.
 - **An earlier job's ticks are of no use.** Their windows are not, but a job from a savepoint inherits events with that job's clock (`STOPPED_JOINS` seed 100).
+- **A controller that has just started should assume an outage of Kafka.** Held changes then counted for 10 s after each restart, and 7 of 32 seeds of the twins disagreed. A worker assumes none either.
 - **The guesses can be deleted.** A job at level 2, and every gap, still needs all of the join's. The 0.1 s by which two prompt reads may differ stays for calm too: without it a held event would be a question where today it gets its row.
 
 ## Not done

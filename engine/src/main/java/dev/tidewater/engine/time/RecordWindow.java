@@ -13,7 +13,7 @@ import dev.tidewater.engine.storage.checkpoint.TableCut;
  * @param isGap whether nobody saw the record arrive to within {@link SourceTime#PROMPT_MILLIS}
  * @param cutBefore has only changes that Kafka had before it acknowledged the record
  * @param cut has every change that Kafka had acknowledged when it took the record. Outside a gap it has none from after the window
- * @param troubleMillis if the window is from ticks, when Kafka may last have been unable to take records; or {@link WatermarkRule#NONE}
+ * @param troubleMillis if the window is from ticks, when a controller had last found that Kafka did not answer; or {@link WatermarkRule#NONE}
  */
 public record RecordWindow(
         long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut, long troubleMillis) {

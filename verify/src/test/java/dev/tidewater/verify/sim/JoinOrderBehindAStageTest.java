@@ -1,12 +1,12 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
+import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import java.util.function.Consumer;

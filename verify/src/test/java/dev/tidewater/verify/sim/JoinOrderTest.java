@@ -195,8 +195,9 @@ class JoinOrderTest extends StagedJoin {
     @CsvSource({"ARRIVAL, 2", "STAMPS, 1"})
     void byArrivalAKeyInAGapDoesNotGoBackToAnEarlierRow(JoinOrder answer, long row) {
         order(new Remedy.OrderJoin("joined", answer));
-        List<Runnable> resumptions =
-                cluster.machines().stream().map(machine -> machine.loop().pause()).toList();
+        List<Runnable> resumptions = cluster.machines().stream()
+                .map(machine -> machine.loop().pause())
+                .toList();
         pass(1);
         produce(INPUT, 0, 5_000);
         produce(INPUT, 0, 0);

@@ -14,8 +14,6 @@ import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.ProgressClock;
-import dev.tidewater.engine.time.SourceTime;
-import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.EndPoller;
 import dev.tidewater.engine.time.ticks.Tick;
 import dev.tidewater.engine.time.ticks.TopicEnds;
@@ -59,7 +57,7 @@ public final class Ticker {
 
     private String instance = "";
     private Recall recall = Recall.DONE;
-    private long lastAskedMillis = WatermarkRule.NONE;
+    private boolean wasAnswered = true;
     private long troubleMillis;
     private boolean hasLevel;
     private boolean isRunning;
@@ -157,8 +155,7 @@ public final class Ticker {
             recall = Recall.READING;
             writer.readLast(
                     last -> {
-                        last.ifPresent(
-                                        tick -> clock.recall(tick, ports.log().nowMillis()));
+                        last.ifPresent(tick -> clock.recall(tick, ports.log().nowMillis()));
                         recall = Recall.DONE;
                     },
                     () -> recall = Recall.DUE);
@@ -172,12 +169,10 @@ public final class Ticker {
         }
         long askedMillis = asked.earliestMillis() - ProgressClock.TOLERANCE_MILLIS;
         long answeredMillis = now.get().latestMillis() + ProgressClock.TOLERANCE_MILLIS;
-        // It cannot tell what Kafka did while it was away itself.
-        boolean hasWatched = answeredMillis <= lastAskedMillis + SourceTime.PROMPT_MILLIS
-                && ends.size() == inputs.size()
-                && ends.stream().allMatch(topic -> topic.unconfirmed().isEmpty());
-        troubleMillis = hasWatched ? troubleMillis : answeredMillis;
-        lastAskedMillis = askedMillis;
+        // One poll goes unanswered whenever this controller is paused, which is no outage of Kafka.
+        boolean isAnswered = ends.stream().allMatch(topic -> topic.unconfirmed().isEmpty());
+        troubleMillis = isAnswered || wasAnswered ? troubleMillis : answeredMillis;
+        wasAnswered = isAnswered;
         long clockAheadMillis = now.get().earliestMillis() - latestTimeOfDay();
         writer.write(new Tick(instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis));
     }
@@ -185,6 +180,8 @@ public final class Ticker {
     /** After a suspension both the clock and what is known of the brokers' time are behind, and only the machine's own time of day shows it. */
     private long latestTimeOfDay() {
         long brokersMillis = ports.log().nowMillis();
-        return ports.log().isTimeInDoubt() ? Math.max(brokersMillis, ports.loop().wallMillis()) : brokersMillis;
+        return ports.log().isTimeInDoubt()
+                ? Math.max(brokersMillis, ports.loop().wallMillis())
+                : brokersMillis;
     }
 }

@@ -20,7 +20,7 @@ import java.util.Optional;
  * @param inputs the ends of the keyed inputs
  * @param cut the ends of the broadcast tables, which were asked for only when those of the inputs had been found
  * @param clockAheadMillis by how much that clock was ahead of the brokers' time of day. Where that has changed since, the clock may have leapt
- * @param troubleMillis the last time at which Kafka may have been unable to take the inputs' records, for all that this controller knows
+ * @param troubleMillis when its controller last found that Kafka did not answer for some input; or 0
  */
 public record Tick(
         @Field(1) String instance,

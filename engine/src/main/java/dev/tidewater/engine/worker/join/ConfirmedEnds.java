@@ -139,7 +139,8 @@ public final class ConfirmedEnds implements InputProgress {
         boolean isEarly = SourceTime.isEarly(stampMillis, afterOfDay);
         // What the range's own confirmations show to be stamped early stays a question, whatever the controllers have
         // missed.
-        boolean mayBeExplained = isEarly && window.troubleMillis() != WatermarkRule.NONE
+        boolean mayBeExplained = isEarly
+                && window.troubleMillis() != WatermarkRule.NONE
                 && !SourceTime.isEarly(stampMillis, timeOfDayAt(ownMillis));
         long troubleMillis =
                 mayBeExplained ? byOfDay - (window.byMillis() - window.troubleMillis()) : WatermarkRule.NONE;
@@ -150,8 +151,7 @@ public final class ConfirmedEnds implements InputProgress {
                 /* isLoaded= */ false,
                 stamperOf(records, index, afterOfDay, byOfDay, troubleMillis),
                 byMillis,
-                isEarly ? SourceTime.Dating.BY_WINDOW_AFTER_STAMP
-                        : SourceTime.Dating.BY_WINDOW));
+                isEarly ? SourceTime.Dating.BY_WINDOW_AFTER_STAMP : SourceTime.Dating.BY_WINDOW));
     }
 
     /** The record's window and the controllers' last trouble are given in times of day. */

@@ -106,7 +106,8 @@ final class JoinRule {
     /** Whether Kafka did not have an event yet at a time that is longer after its timestamp than a sound sender takes. */
     boolean isStampedEarly(SourceTime event, long sentAfterMillis) {
         // Its reader's time of day and this node's must both say so, since either may be a little wrong.
-        return event.dating() != SourceTime.Dating.BY_WINDOW && SourceTime.isEarly(event.stampMillis(), timeOfDayAt(sentAfterMillis));
+        return event.dating() != SourceTime.Dating.BY_WINDOW
+                && SourceTime.isEarly(event.stampMillis(), timeOfDayAt(sentAfterMillis));
     }
 
     long timeOfDayAt(long millis) {

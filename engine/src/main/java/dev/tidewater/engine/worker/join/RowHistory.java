@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.join;
 
-import java.util.function.Supplier;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The earlier versions of one key's row, within one call. Each entry is a change's timestamp and the row that it replaced. A
@@ -35,7 +35,11 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
      *
      * @param isPast see {@link #supersedeFrom}
      */
-    Summary add(SourceTime change, Summary summary, Supplier<byte[]> replacedRow, Supplier<Predicate<Map.Entry<Long, EarlierRow>>> isPast) {
+    Summary add(
+            SourceTime change,
+            Summary summary,
+            Supplier<byte[]> replacedRow,
+            Supplier<Predicate<Map.Entry<Long, EarlierRow>>> isPast) {
         long newest = summary.newestStampMillis();
         if (change.stampMillis() <= newest && isOutOfOrder(change, summary)) {
             appendOutOfOrder(change, newest + 1, replacedRow.get());
@@ -102,7 +106,8 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
      *     An event that was held up may yet need the row that they replaced, if the join comes to go by stamps
      * @return false if it has taken no change's place
      */
-    private boolean supersedeFrom(long stampMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isPast) {
+    private boolean supersedeFrom(
+            long stampMillis, long newestStampMillis, Predicate<Map.Entry<Long, EarlierRow>> isPast) {
         Optional<Map.Entry<Long, EarlierRow>> past =
                 changesAfter(stampMillis - 1).first().filter(isPast);
         Optional<Map.Entry<Long, EarlierRow>> oldest = firstUnseen(stampMillis - 1, newestStampMillis, isPast);

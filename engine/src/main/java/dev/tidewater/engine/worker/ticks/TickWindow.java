@@ -111,12 +111,15 @@ final class TickWindow {
                 .reduce(TableCut.NONE, (earlier, later) -> later.laterOf(earlier));
     }
 
-    /** It is enough that one controller has watched Kafka take records up to the window's end. */
+    /** It keeps its distance from the window's end, whatever the ticks' clocks. */
     private long troubleMillis(long byMillis) {
-        List<Tick> nearest = prompt.isEmpty() ? (having.isEmpty() ? lacking : having).stream().limit(1).toList() : prompt;
+        List<Tick> nearest = prompt.isEmpty()
+                ? (having.isEmpty() ? lacking : having).stream().limit(1).toList()
+                : prompt;
         return nearest.stream()
+                .filter(tick -> tick.troubleMillis() != 0)
                 .mapToLong(tick -> byMillis - (tick.answeredMillis() - tick.troubleMillis()))
-                .min()
+                .max()
                 .orElse(WatermarkRule.NONE);
     }
 }

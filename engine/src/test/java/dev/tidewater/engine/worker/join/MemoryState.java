@@ -61,7 +61,8 @@ final class MemoryState implements KeyState {
             }
 
             private Map<Long, byte[]> within(@Nullable K from, @Nullable K until) {
-                return map.subMap(from == null ? Long.MIN_VALUE : (Long) from, until == null ? Long.MAX_VALUE : (Long) until);
+                return map.subMap(
+                        from == null ? Long.MIN_VALUE : (Long) from, until == null ? Long.MAX_VALUE : (Long) until);
             }
         };
     }
