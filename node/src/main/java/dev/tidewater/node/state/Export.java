@@ -158,6 +158,7 @@ final class Export {
             out.writeNumberField("grown_to", place.input().growths().getLast().partitions());
         }
         ExportedPast.write(place.input().past(), out);
+        ExportedPast.writeCuts(place.input().pendingCuts(), out);
         ExportedPast.writeBroadcast(part.broadcastPast(), out);
         ExportedPast.writeSweptDeletion(part, out);
         ExportedPast.writeLoad(part.source(), out);

@@ -2,7 +2,9 @@ package dev.tidewater.engine.controller.savepoints;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.keyspace.Growth;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SourcePosition;
@@ -10,6 +12,7 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The topology of a job that is to start from a savepoint. At first each stage has as many homes as its topic has partitions. One that
@@ -45,6 +48,18 @@ public record KeptHomes(
         return parts.stream().filter(part -> layout.stageOf(part.range().partition()) == stage).findFirst().stream()
                 .flatMap(part -> layout.historyOf(part.epoch(), part.range()).growths().stream())
                 .map(Growth::beforeEveryEpoch)
+                .toList();
+    }
+
+    /** Those of the growths that a stage's parts do not read by. */
+    static List<GrowthCut> cutsAfter(List<Checkpoint> parts, JobTopology layout, int stage) {
+        InputState input = layout.inputs().get(stage).state();
+        Stream<GrowthCut> followedSince = input.growths().stream()
+                .skip(growthsIn(parts, layout, stage).size())
+                .flatMap(growth -> growth.cut().stream())
+                .filter(cut -> !cut.equals(GrowthCut.UNSEEN));
+        return Stream.concat(followedSince, input.pendingCuts().stream())
+                .distinct()
                 .toList();
     }
 
@@ -100,7 +115,7 @@ public record KeptHomes(
         Savepoint.Input saved = savepoint.inputs().get(stage);
         JobTopology.Input input = layout.inputs().get(stage);
         JobTopology kept = layout.withHomes(stage, saved.partitions())
-                .with(stage, input.state().withGrowths(saved.growths()));
+                .with(stage, input.state().withGrowths(saved.growths()).withPendingCuts(saved.pendingCuts()));
         List<Log.Extent> ofHomes = IntStream.range(0, kept.inputPartitions())
                 .mapToObj(id -> extents.get(
                         layout.partitionOf(kept.stageOf(id), kept.ids().indexOf(id))))

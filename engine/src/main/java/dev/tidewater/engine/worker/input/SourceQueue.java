@@ -1,7 +1,9 @@
 package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.keyspace.Source;
+import dev.tidewater.engine.storage.checkpoint.SourceFloor;
 import java.util.Iterator;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One source of a {@link MergedInput}. The first of its queue's batches have been given their turns, and the rest wait for one. */
@@ -12,9 +14,28 @@ final class SourceQueue {
     /** How many of its queue's batches have turns. */
     int admitted;
 
+    /** Present if a growth with a cut has added it. Its {@link CutPassage} works that out. */
+    Optional<SourceFloor> floor = Optional.empty();
+
+    boolean awaitsFloor;
+
     SourceQueue(Source source, InputQueue queue) {
         this.source = source;
         this.queue = queue;
+    }
+
+    /** It has taken no record since it was started, so the floor holds for them all. */
+    void onFloorKnown() {
+        if (!queue.isEmpty()) {
+            throw new IllegalStateException(queue.range() + " took records before its floor was known");
+        }
+        awaitsFloor = false;
+        queue.raiseWatermark(floor.flatMap(SourceFloor::atCut).orElseThrow());
+    }
+
+    /** For a checkpoint at its queue's position. */
+    Optional<SourceFloor> floorAtPosition() {
+        return floor.map(it -> it.advancedTo(queue.position(), queue.watermarkOfPartition()));
     }
 
     /** The first batch with no turn. */

@@ -47,11 +47,7 @@ public enum Trait {
                     case LOOKUP_IN_A_NEW_PARTITION -> "JX5";
                     case LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE -> "TW7";
 
-                    case LATE_USES_IN_A_NEW_PARTITION -> "ER1";
-                    case LATE_USES_OF_MOVED_KEYS -> "LX3";
-                    case LATENESS_FLAG_AFTER_A_GROWTH -> "LX2";
 
-                    case LATE_RATES_AFTER_A_GROWTH -> "ER1";
 
                     case TIMERS_IN_PROCESSING_TIME -> "RP7";
 
