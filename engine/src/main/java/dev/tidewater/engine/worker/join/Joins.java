@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +110,19 @@ public final class Joins {
         return topology.inputs().get(stage).state().past().joinOrder();
     }
 
+    /** Tells whether an input's events must say which key has sent them, for the {@link SenderFloors} of some join. */
+    public BooleanSupplier needOfOrigins(Stage<?, ?> input) {
+        List<Integer> merging = IntStream.range(0, job.stages().size())
+                .filter(number -> Optional.ofNullable(job.stages().get(number).tableLookup())
+                        .filter(lookup -> !lookup.keepsArrivalOrder() && leadsTo(lookup.sides().stream(), input))
+                        .isPresent())
+                .boxed()
+                .toList();
+        return () -> !merging.isEmpty()
+                && topology.has(Feature.JOIN_FLOORS)
+                && merging.stream().anyMatch(join -> orderOf(join).orElse(null) == JoinOrder.ARRIVAL);
+    }
+
     /** A time of day after which all that a range has yet to process reached Kafka. Only one that reads an input can know of one. */
     public OptionalLong unreadSinceMillis(@Nullable InputProgress range) {
         long millis = range instanceof ConfirmedEnds ends ? ends.reachedMillis() : WatermarkRule.NONE;
@@ -174,6 +188,7 @@ public final class Joins {
                         timeOfDay,
                         () -> loadStartMillis[number],
                         () -> orderOf(number),
+                        () -> topology.has(Feature.JOIN_FLOORS),
                         new SweptDeletions(start.sweptDeletionMillis(), () -> topology.has(Feature.TICKS))));
     }
 

@@ -30,6 +30,7 @@ class RowChoiceTest {
             () -> READ_MILLIS,
             () -> LOAD_START_MILLIS,
             () -> order,
+            () -> true,
             new SweptDeletions(0, () -> true));
     private Summary summary = Summary.EMPTY;
     private byte row;

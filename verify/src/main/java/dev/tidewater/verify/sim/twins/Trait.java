@@ -47,8 +47,6 @@ public enum Trait {
                     case LOOKUP_IN_A_NEW_PARTITION -> "JX5";
                     case LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE -> "TW7";
 
-
-
                     case TIMERS_IN_PROCESSING_TIME -> "RP7";
 
                     default -> null;
