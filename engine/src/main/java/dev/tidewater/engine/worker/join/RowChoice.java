@@ -53,17 +53,18 @@ final class RowChoice {
      * @throws JoinOrderException if a dispute decides between different rows, and no operator has said what to go by
      */
     Optional<Map.Entry<Long, EarlierRow>> choose(String stage, Supplier<byte[]> presentRow) {
-        if (rule.goesBy(JoinOrder.STAMPS) || isExplained(event.stamper())) {
+        if (rule.goesBy(JoinOrder.STAMPS)) {
             return firstUnseen(this::seesByStamps);
+        }
+        if (isExplained(event.stamper())) {
+            return firstUnseenInTime(change -> seesByStamps(change) && !isTooLate(change));
         }
         Optional<Map.Entry<Long, EarlierRow>> byArrival = firstUnseenByArrival(this::seesByArrival);
         if (hasMetDispute && !rule.goesBy(JoinOrder.ARRIVAL)) {
             byte[] row = rowBefore(byArrival, presentRow);
             byte[] byStamps = rowBefore(firstUnseen(this::seesByStamps), presentRow);
             byte[] withoutDisputes = rowBefore(
-                    event.hasWindow()
-                            ? firstUnseenByArrival(this::seesUnlessDisputed)
-                            : firstUnseen(this::seesUnlessDisputed),
+                    firstUnseenInTime(this::seesUnlessDisputed),
                     presentRow);
             if (!Arrays.equals(row, byStamps) && !Arrays.equals(row, withoutDisputes)) {
                 throw JoinOrderException.disputed(stage, event.stampMillis());
@@ -81,6 +82,11 @@ final class RowChoice {
                 && history.lastUpTo(stampedKey).filter(this::cameLater).isPresent();
         long passedMillis = rule.goesBy(JoinOrder.ARRIVAL) ? summary.passedStampMillis() : -1;
         return firstUnseenAfter(Math.max(passedMillis, missesOlderStamps ? -1 : stampedKey), sees);
+    }
+
+    /** For a rule that leaves out the changes which are {@linkplain #isTooLate too late}, although they are stamped first. */
+    private Optional<Map.Entry<Long, EarlierRow>> firstUnseenInTime(Predicate<Map.Entry<Long, EarlierRow>> sees) {
+        return event.hasWindow() ? firstUnseenByArrival(sees) : firstUnseen(sees);
     }
 
     private Optional<Map.Entry<Long, EarlierRow>> firstUnseen(Predicate<Map.Entry<Long, EarlierRow>> sees) {
@@ -111,7 +117,12 @@ final class RowChoice {
         if (cameEarlier(change)) {
             return seesByStamps(change);
         }
-        return seesUndisputed(change) && !(event.hasWindow() && cameLater(change));
+        return seesUndisputed(change) && !isTooLate(change);
+    }
+
+    /** Until records have windows, such a change is a dispute instead. */
+    private boolean isTooLate(Map.Entry<Long, EarlierRow> change) {
+        return event.hasWindow() && cameLater(change);
     }
 
     private boolean isStampedFirst(Map.Entry<Long, EarlierRow> change) {
@@ -143,13 +154,13 @@ final class RowChoice {
                         || EarlierRow.stampOf(change) <= rule.timeOfDayAt(event.arrivedByMillis()));
     }
 
-    /** Whether a change is disputed because it is stamped no later than the event, and came after it. */
+    /** Whether a change is stamped no later than the event, and came too long after it for that to be true of sound senders. */
     private boolean cameLater(Map.Entry<Long, EarlierRow> change) {
         EarlierRow row = change.getValue();
         long behindMillis = event.stampMillis() - EarlierRow.stampOf(change);
         return behindMillis >= 0
                 && mayBeDisputed(row)
-                && !isExplained(row.stamper())
+                && (event.hasWindow() || !isExplained(row.stamper()))
                 && rule.isSurelyBefore(event.arrivedByMillis(), row.sentAfterMillis())
                 && behindMillis > event.arrivedByMillis() - row.sentAfterMillis() + SourceTime.SENDING_MILLIS;
     }
@@ -194,7 +205,7 @@ final class RowChoice {
         return one != Stamper.OTHER && other != Stamper.OTHER && (one != Stamper.BROKER || other != Stamper.BROKER);
     }
 
-    /** What senders have kept through an outage of Kafka is a backlog, and goes by its timestamps like any other. */
+    /** Nobody could see when the records were sent that senders have kept through an outage of Kafka, so they go by their timestamps. */
     private boolean isExplained(Stamper stamper) {
         return stamper == Stamper.HELD_UP && !rule.goesBy(JoinOrder.ARRIVAL);
     }

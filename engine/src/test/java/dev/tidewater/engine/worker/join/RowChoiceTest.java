@@ -83,11 +83,13 @@ class RowChoiceTest {
     }
 
     @Test
-    void whatAnOutageHeldUpGoesByItsStamp() {
+    void whatAnOutageHeldUpGoesByItsStampAmongTheChangesThatHadCome() {
         change(within(4_000, 7_900, 8_000, Stamper.HELD_UP));
 
-        assertThat(rowOf(seen(5_000, 5_000))).isOne();
         assertThat(rowOf(within(3_000, 8_900, 9_000, Stamper.HELD_UP))).isZero();
+        assertThat(rowOf(within(5_000, 8_900, 9_000, Stamper.HELD_UP))).isOne();
+        assertThat(rowOf(within(5_000, 6_900, 7_000, Stamper.HELD_UP))).isZero();
+        assertThat(rowOf(seen(5_000, 5_000))).isZero();
     }
 
     @Test
