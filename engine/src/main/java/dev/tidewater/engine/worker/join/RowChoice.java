@@ -63,9 +63,7 @@ final class RowChoice {
         if (hasMetDispute && !rule.goesBy(JoinOrder.ARRIVAL)) {
             byte[] row = rowBefore(byArrival, presentRow);
             byte[] byStamps = rowBefore(firstUnseen(this::seesByStamps), presentRow);
-            byte[] withoutDisputes = rowBefore(
-                    firstUnseenInTime(this::seesUnlessDisputed),
-                    presentRow);
+            byte[] withoutDisputes = rowBefore(firstUnseenInTime(this::seesUnlessDisputed), presentRow);
             if (!Arrays.equals(row, byStamps) && !Arrays.equals(row, withoutDisputes)) {
                 throw JoinOrderException.disputed(stage, event.stampMillis());
             }
