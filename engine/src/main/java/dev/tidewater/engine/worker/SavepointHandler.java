@@ -10,6 +10,8 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.worker.broadcast.RangeTurns;
+import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.task.Holding;
 import dev.tidewater.engine.worker.task.RangeTask;
@@ -21,6 +23,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -111,6 +114,7 @@ final class SavepointHandler {
         for (Waiting cut : List.copyOf(waiting)) {
             if (cut.request().stop().map(this::isToldOf).orElse(true)
                     && cut.request().ranges().stream().allMatch(this::isReached)
+                    && (!cut.request().flushesTurns() || haveFlushed(cut.request()))
                     && isSettled(cut.request())) {
                 waiting.remove(cut);
                 take(cut.request(), cut.reply());
@@ -130,6 +134,26 @@ final class SavepointHandler {
         return checkpointOf(reach)
                 .filter(checkpoint -> checkpoint.offset() >= reach.offset())
                 .isPresent();
+    }
+
+    /** Records that wait for their turns would wait for ever behind a stopped stage. */
+    private boolean haveFlushed(Request.Cut request) {
+        boolean have = true;
+        for (Request.Reach reach : request.ranges()) {
+            RangeTask range = Objects.requireNonNull(ranges.get(reach.epoch()));
+            RangeTurns turns =
+                    range.whileOpen().map(open -> open.tables().turns()).orElse(null);
+            if (turns != null && turns.holdsRecords() && !isPaused(range) && hasStoppedSender(range)) {
+                turns.flush();
+                have = false;
+            }
+        }
+        return have;
+    }
+
+    private boolean hasStoppedSender(RangeTask range) {
+        Stages stages = taskContext.stages();
+        return stages.sendersTo(stages.of(range.range().partition()).stage()).anyMatch(isOfStoppedStage);
     }
 
     /** Whether the ranges have done, or found out, what the cut asks about their held records. */

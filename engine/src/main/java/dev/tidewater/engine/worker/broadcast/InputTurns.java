@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
@@ -13,20 +14,16 @@ import java.util.stream.Stream;
 /** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. */
 final class InputTurns implements TurnSource {
     private final List<PartitionTurns> sources;
+    private final ConfirmedEnds ends;
     private final WindowCuts cuts;
 
-    /** @param dueMillis no turn is due before this, since an earlier owner may have given that */
     InputTurns(
-            List<InputQueue> queues,
-            ConfirmedEnds ends,
-            WindowCuts cuts,
-            TurnSteps steps,
-            long dueMillis,
-            BooleanSupplier areGiven) {
+            List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
         this.cuts = cuts;
+        this.ends = ends;
         this.sources = queues.stream()
                 .map(queue -> {
-                    PartitionTurns turns = new PartitionTurns(queue, ends.windows(), cuts, steps, dueMillis, areGiven);
+                    PartitionTurns turns = new PartitionTurns(queue, ends.windows(), cuts, steps, areGiven);
                     queue.listenWith(turns);
                     return turns;
                 })
@@ -59,9 +56,16 @@ final class InputTurns implements TurnSource {
         return sources.stream().mapToLong(PartitionTurns::knownWatermark).min().orElseThrow();
     }
 
-    /** Whether the turns of its records rise in the order in which it processes them. */
-    boolean hasOneSource() {
-        return sources.size() == 1;
+    @Override
+    public long progressMillis() {
+        long dueMillis = Long.MAX_VALUE;
+        for (int i = 0; i < sources.size(); i++) {
+            if (!sources.get(i).catchUp()) {
+                return WatermarkRule.NONE;
+            }
+            dueMillis = Math.min(dueMillis, sources.get(i).dueMillis());
+        }
+        return ends.deliveredMillisIfPast(dueMillis);
     }
 
     long aheadMillis() {

@@ -80,7 +80,7 @@ final class PartitionTurns implements ReadListener {
     private final TreeMap<Long, Turn> turns = new TreeMap<>();
 
     /** The latest of all turns so far. At first it has no cut, so that the first record makes a step. */
-    private Turn running;
+    private Turn running = Turn.NONE;
 
     private long foundUntil = Long.MIN_VALUE;
     private int foreignBatches;
@@ -92,19 +92,13 @@ final class PartitionTurns implements ReadListener {
     private boolean isWindowReady;
 
     PartitionTurns(
-            InputQueue queue,
-            RecordWindows windows,
-            WindowCuts cuts,
-            TurnSteps steps,
-            long dueMillis,
-            BooleanSupplier areGiven) {
+            InputQueue queue, RecordWindows windows, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
         this.queue = queue;
         this.partition = queue.range().partition();
         this.windows = windows;
         this.cuts = cuts;
         this.steps = steps;
         this.areGiven = areGiven;
-        this.running = new Turn(dueMillis, TableCut.NONE);
     }
 
     int partition() {
@@ -204,7 +198,8 @@ final class PartitionTurns implements ReadListener {
         switch (first) {
             case Read read -> {
                 if (isNew || !WindowCuts.isExact(window)) {
-                    take(read, cuts.turnOf(window, windowNanos, read.records, read.next));
+                    boolean isPassed = read.offset() < queue.position();
+                    take(read, cuts.turnOf(window, windowNanos, read.records, read.next, isPassed));
                 }
                 foundUntil = read.offset() + 1;
                 if (++read.next == read.until) {

@@ -1,13 +1,20 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.api.BroadcastTable;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.PartitionHistory;
+import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.time.BroadcastRows;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.worker.input.InputQueue;
@@ -18,6 +25,7 @@ import dev.tidewater.engine.worker.ticks.InputOrder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +38,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeLookups {
     /** What the ranges of one term share. */
-    public record Shared(BroadcastCopies copies, Joins joins, InputOrder order, JobClock clock, LongSupplier nanos) {}
+    public record Shared(BroadcastCopies copies, Joins joins, InputOrder order, JobClock clock, LongSupplier nanos) {
+        /** Whether the job's feature level allows for that. */
+        boolean givesTurns() {
+            return joins.has(Feature.LOOKUP_CUTS);
+        }
+    }
 
+    private final Shared shared;
     private final Stage<?, ?> stage;
     private final int stageNumber;
     private final BroadcastCopies copies;
     private final Joins joins;
+    private final PartitionIds ids;
+    private final PartitionHistory history;
     private final RecordedTables tables;
     private final StampRule stamps;
     private final SeenCuts seen;
@@ -55,7 +71,9 @@ public final class RangeLookups {
             List<InputQueue> sources,
             @Nullable InputProgress progress,
             Checkpoint start,
+            JobTopology layout,
             long createdMillis) {
+        this.shared = shared;
         this.stage = stage;
         this.stageNumber = stageNumber;
         this.copies = shared.copies;
@@ -67,19 +85,42 @@ public final class RangeLookups {
                 start.broadcastPast().filter(BroadcastPast::hasBegun),
                 createdMillis);
         this.stamps = new StampRule(stage, stageNumber, tables, joins, shared.clock, progress, lastPast);
-        this.seen = new SeenCuts(tables, stamps, lastPast);
+        this.ids = layout.ids();
+        this.history = layout.historyOf(start.epoch(), start.range());
+        Function<Optional<TurnFloors>, TrackFloors> floors = stored -> new TrackFloors(
+                stored.orElse(TurnFloors.NONE),
+                start.range().slice(),
+                history.partitions(),
+                stage.tableLookup() != null);
+        this.seen = new SeenCuts(tables, stamps, floors.apply(lastPast.seen()), lastPast);
+        TrackFloors reached = floors.apply(lastPast.turns().map(BroadcastPast.Turns::reached));
+        BroadcastPast inherited = lastPast;
         this.turns = new RangeTurns(
-                joins,
+                shared,
+                stageNumber,
                 start,
-                (steps, reached) -> progress instanceof ConfirmedEnds ends
+                progress,
+                reached,
+                steps -> progress instanceof ConfirmedEnds ends
                         ? new InputTurns(
                                 sources,
                                 ends,
-                                new WindowCuts(shared, stage, stamps, lastPast),
+                                new WindowCuts(shared, stage, stamps, inherited),
                                 steps,
-                                reached.dueMillis(),
-                                () -> joins.has(Feature.LOOKUP_CUTS))
-                        : new SentTurns());
+                                shared::givesTurns)
+                        : new SentTurns(
+                                shared,
+                                stageNumber,
+                                sources.getFirst(),
+                                tables.copies(),
+                                steps,
+                                reached,
+                                new FirstCut(shared.order.cuts(), copies.onTheWayOf(stage), stamps),
+                                inherited.mayHoldRecords()));
+    }
+
+    boolean givesTurns() {
+        return shared.givesTurns();
     }
 
     public RangeTurns turns() {
@@ -89,14 +130,23 @@ public final class RangeLookups {
     /** For a checkpoint at the input's present position. It is empty while there is nothing to record. */
     public Optional<BroadcastPast> past() {
         Optional<BroadcastPast> byStamps = stamps.past();
-        if (!turns.areGiven()) {
+        if (!givesTurns()) {
             return byStamps;
         }
         if (goesByCuts()) {
             seen.refresh();
         }
         lastPast = byStamps.orElse(lastPast);
-        return Optional.of(lastPast.with(seen.toStore(), Optional.of(turns.toStore())));
+        return Optional.of(lastPast.with(seen.toStore(false), Optional.of(turns.toStore())));
+    }
+
+    /** Adds what each of the latest keys has seen to the past with which the range has closed, unless its calls come in order anyway. */
+    public Optional<BroadcastPast> inDetail(BroadcastPast closing) {
+        return Optional.of(closing)
+                .filter(_ -> !stage.isInternal())
+                .flatMap(BroadcastPast::turns)
+                .map(stored ->
+                        closing.with(seen.toStore(true), Optional.of(stored.withReached(turns.reachedInDetail()))));
     }
 
     /** What a dry call of a record sees. Null if it must stop at a table. */
@@ -110,7 +160,7 @@ public final class RangeLookups {
                     BroadcastTable<K, V> table, Consumer<RuntimeException> onRefusal) {
                 LookupTime time = stamps.timeOf(stamps.sourceOf(records, index));
                 TableView view = goesByCuts()
-                        ? cutOf(turns.ofDryCall(partition, records, index), time, tables.cutAt(tables.sinceMillis()))
+                        ? cutOf(turns.ofRecord(partition, records, index), time, tables.cutAt(tables.sinceMillis()))
                         : new TableView.ByStamps(time.onClockAheadBy(tables.aheadMillis()));
                 return rows(table, view, onRefusal);
             }
@@ -121,9 +171,45 @@ public final class RangeLookups {
         return stamps;
     }
 
+    /** A record of a grown input has its partition's, unless its sender has yet to learn of the growth. */
+    Track trackOf(int partition, Records records, int index) {
+        if (!history.hasGrown()) {
+            return Track.ANY;
+        }
+        int place = ids.indexOf(partition);
+        boolean isWhereItBelongs = stage.partitioner() == Partitioner.NONE
+                || Keys.partition(
+                                stage.partitioner(),
+                                records.data(),
+                                records.keyStarts()[index],
+                                records.keyLengths()[index],
+                                history.partitions())
+                        == place;
+        return isWhereItBelongs ? new Track(place, history.partitions()) : Track.ANY;
+    }
+
+    /** For an event that a join is about to hold. It keeps its place among its key's calls, and is given the key's floor at once. */
+    Turn fixedForJoin(int hash, Turn turn) {
+        return goesByCuts() && !tables.copies().isEmpty() ? turn.seeingAtLeast(seen.of(hash, Track.ANY)) : turn;
+    }
+
+    /** If not, it cannot have been given a floor for each. */
+    boolean hasEveryTableIn(Turn turn) {
+        return goesByCuts() && namesEveryTable(turn.cut());
+    }
+
+    /** Says that a call has taken effect in which a join has held such an event. */
+    void onHeldByJoin(int hash, Turn fixed) {
+        if (goesByCuts() && !tables.copies().isEmpty()) {
+            seen.raise(hash, Track.ANY, fixed.cut());
+        }
+    }
+
     /** @param time what the {@link StampRule} makes of the call */
-    TableView viewOf(int hash, Turn turn, LookupTime time) {
-        return goesByCuts() ? cutOf(turn, time, seen.of(hash)) : new TableView.ByStamps(stamps.forKey(time, hash));
+    TableView viewOf(int hash, Track track, Turn turn, LookupTime time) {
+        return goesByCuts()
+                ? cutOf(turn, time, seen.of(hash, track))
+                : new TableView.ByStamps(stamps.forKey(time, hash));
     }
 
     <K, V> BroadcastTable.Rows<K, V> rows(
@@ -159,7 +245,7 @@ public final class RangeLookups {
     }
 
     /** Says that a call has taken effect which looked at the tables. Both kinds of floor rise, since an operator may switch between them. */
-    void onSeen(int hash, TableView view) {
+    void onSeen(int hash, Track track, Turn turn, TableView view) {
         switch (view) {
             case TableView.ByStamps(LookupTime time) -> {
                 stamps.onSeen(hash, time);
@@ -174,14 +260,16 @@ public final class RangeLookups {
                             ? copy.latestCut().orElse(whole)
                             : whole;
                 }
-                seen.raise(hash, whole);
+                if (!track.equals(Track.JOINED) || !turn.cut().includes(whole)) {
+                    seen.raise(hash, track, whole);
+                }
                 stamps.onSeen(hash, cut.tables().isEmpty() ? time : LookupTime.at(millis, false));
             }
         }
     }
 
     private boolean goesByCuts() {
-        return turns.areGiven() && joins.orderOf(stageNumber).isEmpty() && stamps.isReady();
+        return givesTurns() && joins.orderOf(stageNumber).isEmpty() && stamps.isReady();
     }
 
     private boolean isBackfillOrPrompt(LookupTime time) {

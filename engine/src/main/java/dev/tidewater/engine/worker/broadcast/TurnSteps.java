@@ -17,16 +17,17 @@ public final class TurnSteps {
 
     private final List<TurnStep> steps = new ArrayList<>();
 
-    /** Later stages may have been told of the steps below this watermark, so those stay as they are. */
+    /** Later stages may have been told of the steps below this watermark, so those stay as they are, and a new one counts from here. */
     private long toldWatermark = Long.MIN_VALUE;
 
     public void add(TurnStep step) {
-        int place = countBelow(step.watermark());
+        long watermark = Math.max(step.watermark(), toldWatermark);
+        int place = countBelow(watermark);
         Turn turn = step.turn();
-        if (place < steps.size() && steps.get(place).watermark() == step.watermark()) {
+        if (place < steps.size() && steps.get(place).watermark() == watermark) {
             turn = steps.remove(place).turn().followedBy(turn);
         }
-        steps.add(place, new TurnStep(step.watermark(), turn));
+        steps.add(place, new TurnStep(watermark, turn));
         tidyFrom(place);
         if (steps.size() > MAX_STEPS) {
             List<TurnStep> untold = steps.subList(Math.min(countBelow(toldWatermark), MAX_STEPS / 2), steps.size());
@@ -48,6 +49,14 @@ public final class TurnSteps {
         return below == 0 ? Optional.empty() : Optional.of(steps.get(below - 1).turn());
     }
 
+    /** Has the watermark wait for a time before it rises further, unless it does so already. */
+    void awaitAbove(long watermark, Turn turn) {
+        Optional<Turn> present = turnFor(Math.min(Math.max(watermark, toldWatermark), Long.MAX_VALUE - 1) + 1);
+        if (present.isEmpty() || present.get().dueMillis() < turn.dueMillis()) {
+            add(new TurnStep(watermark, present.orElse(Turn.NONE.raisedTo(turn)).dueAt(turn.dueMillis())));
+        }
+    }
+
     /** The highest watermark that needs no turn which is due at a time or later. */
     long watermarkBefore(long dueMillis) {
         int earlier = countDueBefore(dueMillis);
@@ -62,6 +71,10 @@ public final class TurnSteps {
                 : steps.get(earlier).turn().dueMillis();
     }
 
+    Optional<Turn> first() {
+        return steps.stream().findFirst().map(TurnStep::turn);
+    }
+
     Turn last() {
         return steps.isEmpty() ? Turn.NONE : steps.getLast().turn();
     }
@@ -70,9 +83,9 @@ public final class TurnSteps {
         toldWatermark = Math.max(toldWatermark, watermark);
     }
 
-    /** Forgets the steps below a watermark that are due before a time, apart from the last of them. */
-    void forget(long watermark, long dueMillis) {
-        int passed = Math.min(countBelow(watermark), countDueBefore(dueMillis));
+    /** Forgets the steps below a watermark. The last of them stays, and stands for the others. */
+    void forget(long watermark) {
+        int passed = countBelow(watermark);
         if (passed > 1) {
             steps.subList(0, passed - 1).clear();
         }

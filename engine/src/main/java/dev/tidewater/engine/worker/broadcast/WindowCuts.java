@@ -60,9 +60,7 @@ final class WindowCuts {
         boolean isReady = haveOwnTablesReached(window.cut(), knownNanos);
         if (!isExact(window)) {
             for (TableCopy<?, ?> copy : all) {
-                boolean isGivenUp = copy.isShown()
-                        ? nanos() - knownNanos > PATIENCE_NANOS
-                        : copy.problems().findAny().isPresent();
+                boolean isGivenUp = copy.isShown() ? nanos() - knownNanos > PATIENCE_NANOS : !copy.isLoading();
                 isReady &= copy.covers(window.cut(), knownNanos) || isGivenUp;
             }
         }
@@ -82,11 +80,12 @@ final class WindowCuts {
         return cut == null ? null : new RecordWindow(nowMillis, nowMillis, false, cut, cut);
     }
 
-    Turn turnOf(RecordWindow window, long knownNanos, Records records, int index) {
+    /** @param isPassed see {@link StampRule#timeInGap} */
+    Turn turnOf(RecordWindow window, long knownNanos, Records records, int index, boolean isPassed) {
         if (isExact(window)) {
             return exactTurnOf(window);
         }
-        LookupTime time = stamps.timeInGap(records, index, window);
+        LookupTime time = stamps.timeInGap(records, index, window, isPassed);
         if (time.isLatest()) {
             return new Turn(window.byMillis(), TableCut.NONE, Optional.of(window.cut()));
         }

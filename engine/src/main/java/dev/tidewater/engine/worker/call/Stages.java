@@ -157,7 +157,7 @@ public final class Stages {
 
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
     public @Nullable RangeLookups newLookups(
-            Checkpoint start, List<InputQueue> sources, @Nullable InputProgress progress) {
+            Checkpoint start, JobTopology present, List<InputQueue> sources, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
         boolean isNew = !layout.hasChangedGraph() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)
@@ -168,6 +168,7 @@ public final class Stages {
                         sources,
                         progress,
                         start,
+                        present,
                         isNew ? layout.createdMillis() : 0)
                 : null;
     }
@@ -217,7 +218,10 @@ public final class Stages {
                     .map(time -> boundedLateness(
                             stage, time, partition, history, commits, guard, surroundings, used, lookups));
         }
-        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader));
+        return Optional.of(new Frontier(
+                sendersTo(stage).boxed().toList(),
+                reader,
+                lookups == null ? Frontier.Turns.NONE : lookups.turns().forFrontier()));
     }
 
     /** The partitions of the stages that write to a stage's internal topic. */

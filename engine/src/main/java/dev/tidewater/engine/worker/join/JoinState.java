@@ -6,11 +6,14 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,6 +49,13 @@ public final class JoinState {
     static final MapSpec<Integer, SenderFloors.Floor> FLOORS = new MapSpec<>(
             NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
 
+    /** See {@link WaitingRecords}. A stage needs no join to have these two. */
+    static final ValueSpec<Waiting> WAITING =
+            new ValueSpec<>(NAME_START + ".turns", codec(Waiting::toBytes, Waiting::read));
+
+    static final MapSpec<Long, HeldEvent> WAITING_RECORDS =
+            new MapSpec<>(WAITING.name() + ".records", Codecs.LONG, codec(HeldEvent::toBytes, HeldEvent::read));
+
     /** All of them, as exports have them. */
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
@@ -53,7 +63,30 @@ public final class JoinState {
             new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
-            new MapSpec<>(OUT_OF_ORDER.name(), Codecs.BYTES, Codecs.BYTES));
+            new MapSpec<>(OUT_OF_ORDER.name(), Codecs.BYTES, Codecs.BYTES),
+            new ValueSpec<>(WAITING.name(), Codecs.BYTES),
+            new MapSpec<>(WAITING_RECORDS.name(), Codecs.BYTES, Codecs.BYTES));
+
+    /**
+     * @param next the number of the next record to be held
+     * @param barrierMillis when the last record with no turn is due
+     */
+    record Waiting(long next, long count, long lastDueMillis, long barrierMillis) {
+        static final Waiting NONE = new Waiting(0, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+
+        private byte[] toBytes() {
+            return ByteBuffer.allocate(4 * Long.BYTES)
+                    .putLong(next)
+                    .putLong(count)
+                    .putLong(lastDueMillis)
+                    .putLong(barrierMillis)
+                    .array();
+        }
+
+        private static Waiting read(ByteBuffer in) {
+            return new Waiting(in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        }
+    }
 
     /**
      * Says what the two maps hold, so that most calls need not read them. A key has none while they are empty.
@@ -181,6 +214,23 @@ public final class JoinState {
             Optional<Turn> turn,
             byte[] value) {
         private static final long HAS_TURN = 1L << 62;
+
+        /** For a record that waits for its turn, before any join has seen it. */
+        public static HeldEvent of(Records records, int index, Optional<SourceMark> mark, Optional<Turn> turn) {
+            int start = records.valueStarts()[index];
+            return new HeldEvent(
+                    Envelope.sourceOf(records, index),
+                    records.offsets()[index],
+                    Envelope.timestampOf(records, index),
+                    WatermarkRule.NONE,
+                    WatermarkRule.NONE,
+                    mark,
+                    turn,
+                    Arrays.copyOfRange(
+                            records.data(),
+                            start + Envelope.headerBytes(records, index),
+                            start + records.valueLengths()[index]));
+        }
 
         private byte[] toBytes() {
             int markBytes = mark.isPresent() ? SourceMark.BYTES : 0;
@@ -316,6 +366,11 @@ public final class JoinState {
 
     public static boolean includes(String stateName) {
         return stateName.startsWith(NAME_START);
+    }
+
+    /** Whether any stage behind a {@code keyBy} may have it, with or without a join. */
+    public static boolean isOfTurns(String stateName) {
+        return stateName.startsWith(WAITING.name());
     }
 
     private static byte[] rest(ByteBuffer in) {

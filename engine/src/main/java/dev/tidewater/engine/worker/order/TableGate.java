@@ -6,6 +6,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
+import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.broadcast.BroadcastGate;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
 import dev.tidewater.engine.worker.broadcast.RangeTurns;
@@ -31,6 +32,7 @@ public final class TableGate implements Gate {
     private final @Nullable JoinInput join;
     private final @Nullable BroadcastGate broadcasts;
     private final @Nullable RecordWindows windows;
+    private final @Nullable RangeLookups lookups;
     private final @Nullable RangeTurns turns;
     private final BroadcastRecorder recorder;
     private boolean isStopped;
@@ -51,6 +53,7 @@ public final class TableGate implements Gate {
         this.join = progress instanceof JoinInput ofJoin ? ofJoin : null;
         this.broadcasts = broadcasts;
         this.windows = progress instanceof ConfirmedEnds ends ? ends.windows() : null;
+        this.lookups = lookups;
         this.turns = lookups == null ? null : lookups.turns();
         this.recorder = new BroadcastRecorder(lookups);
     }
@@ -106,10 +109,20 @@ public final class TableGate implements Gate {
         return Math.min(input.readWatermark(), turns == null ? Long.MAX_VALUE : turns.knownWatermark());
     }
 
-    /** Says that no timer in event time is left up to a time, which it asks for only if it matters. */
-    public void onFiredThrough(LongSupplier watermark) {
+    /** Null unless its stage has a broadcast lookup or leads to one. */
+    public @Nullable RangeTurns turns() {
+        return turns;
+    }
+
+    /** The watermark that the event at the head of the input is to see. */
+    public Watermark headWatermark() {
+        return turns == null ? input.lazyWatermark() : turns.capAsRead(input.lazyWatermark());
+    }
+
+    /** @param firedThrough no timer in event time is left up to this. It is asked for only if it matters */
+    public void tickTurns(LongSupplier firedThrough) {
         if (turns != null && !isStopped) {
-            turns.onFiredThrough(watermark.getAsLong());
+            turns.tick(firedThrough.getAsLong());
         }
     }
 
@@ -119,7 +132,7 @@ public final class TableGate implements Gate {
 
     @Override
     public boolean admitsTimer() {
-        return broadcasts == null || broadcasts.admitsTimer(loop.nanos());
+        return broadcasts == null || (broadcasts.admitsTimer(loop.nanos()) && (turns == null || turns.admitsTimer()));
     }
 
     @Override
@@ -129,7 +142,7 @@ public final class TableGate implements Gate {
 
     @Override
     public boolean holdsEvents() {
-        return join != null && join.holdsEvents();
+        return (join != null && join.holdsEvents()) || (turns != null && turns.holdsRecords());
     }
 
     /** Returns whether what it would record is now worth a commit, though the range is idle. */
@@ -157,6 +170,11 @@ public final class TableGate implements Gate {
         return join == null ? 0 : join.sweptDeletionMillis();
     }
 
+    /** See {@link RangeLookups#inDetail}. */
+    public Optional<BroadcastPast> inDetail(BroadcastPast closing) {
+        return lookups == null ? Optional.empty() : lookups.inDetail(closing);
+    }
+
     public Optional<EndConfirmation> confirmation() {
         return isStopped ? Optional.empty() : joins.confirmationOf(input.range(), progress);
     }
@@ -168,6 +186,7 @@ public final class TableGate implements Gate {
     }
 
     public Optional<Problem> problem(JobTopology layout) {
-        return join == null ? Optional.empty() : join.problem(layout, loop.nanos());
+        Optional<Problem> ofJoin = join == null ? Optional.empty() : join.problem(layout, loop.nanos());
+        return turns == null ? ofJoin : ofJoin.or(() -> turns.problem(layout));
     }
 }

@@ -44,7 +44,8 @@ public final class RecordWindows {
                                 layout.get().source(queue.range().partition()),
                                 needsCuts,
                                 queue::position,
-                                sentAfterMillis)))
+                                sentAfterMillis,
+                                offset -> ticksCountFromMillis(queue.range().partition(), offset))))
                 .toList();
     }
 
@@ -103,6 +104,14 @@ public final class RecordWindows {
     /** Has it remember what it knows of a source from this offset on, until it is given another. It always does from the position on. */
     public void keepFrom(int partition, long offset) {
         of(partition).keepFrom(offset);
+    }
+
+    private long ticksCountFromMillis(int partition, long offset) {
+        JobTopology job = layout.get();
+        return job.inputs()
+                .get(job.stageOf(partition))
+                .state()
+                .ticksCountFromMillis(job.source(partition).index(), offset);
     }
 
     private static int indexFrom(Records records, long offset) {
