@@ -29,6 +29,7 @@ import java.util.function.Consumer;
  * @param growths the steps in which the topic has gained partitions since the job began, oldest first
  * @param countsKnownUpTo an operator has said that the job has missed no number of partitions below this one
  * @param countUsedByAll an operator has said that no producer goes by fewer partitions than this any more
+ * @param takesTurns whether its stage may hold records until their turns before a broadcast lookup. It stays so if an upgrade removes the table
  * @param recordedPast see {@link #past}
  * @param pendingCuts those of the growths that a leader has seen and the job has yet to follow, oldest first
  */
@@ -46,6 +47,7 @@ public record InputState(
         @Field(380) List<Growth> growths,
         @Field(value = 700, optional = true) int countsKnownUpTo,
         @Field(value = 820, optional = true) int countUsedByAll,
+        @Field(value = 920, optional = true) boolean takesTurns,
         @Field(110) Optional<InputPast> recordedPast,
         @Field(940) List<GrowthCut> pendingCuts) {
     public InputState(TopicId topicId, List<Position> unread, List<Integer> truncated, List<Reset> resets) {
@@ -63,6 +65,7 @@ public record InputState(
                 List.of(),
                 0,
                 0,
+                false,
                 Optional.empty(),
                 List.of());
     }
@@ -76,13 +79,15 @@ public record InputState(
      *
      * @param firstEpoch it applies where an epoch before this hands over to one that is not. Its plan gave every range of
      *     the partition a new epoch, so each key passes that point exactly once, however its range is later cut or joined.
+     * @param millis the time of day when it was ordered, or 0
      */
     public record Reset(
             @Field(1) int partition,
             @Field(2) Epoch firstEpoch,
             @Field(3) long from,
             @Field(4) long until,
-            @Field(5) long to) {
+            @Field(5) long to,
+            @Field(value = 920, optional = true) long millis) {
         public boolean liesBetween(Epoch predecessor, Epoch successor) {
             return predecessor.compareTo(firstEpoch) < 0 && successor.compareTo(firstEpoch) >= 0;
         }
@@ -160,6 +165,19 @@ public record InputState(
         return recordedPast.orElse(InputPast.UNKNOWN);
     }
 
+    /** Ticks from before this time say nothing of a record, since it may have taken the offset of one that was lost under the same leader epoch. */
+    public long ticksCountFromMillis(int partition, long offset) {
+        return resets.stream()
+                .filter(reset -> reset.partition == partition && reset.until == Long.MAX_VALUE && offset >= reset.to)
+                .mapToLong(Reset::millis)
+                .max()
+                .orElse(Long.MIN_VALUE);
+    }
+
+    public InputState takingTurns() {
+        return edited(copy -> copy.takesTurns = true);
+    }
+
     public InputState withPast(InputPast past) {
         return edited(copy -> copy.recordedPast = past.ifAny());
     }
@@ -235,6 +253,7 @@ public record InputState(
         List<Growth> growths = growths();
         int countsKnownUpTo = countsKnownUpTo();
         int countUsedByAll = countUsedByAll();
+        boolean takesTurns = takesTurns();
         Optional<InputPast> recordedPast = recordedPast();
         List<GrowthCut> pendingCuts = pendingCuts();
 
@@ -253,6 +272,7 @@ public record InputState(
                     growths,
                     countsKnownUpTo,
                     countUsedByAll,
+                    takesTurns,
                     recordedPast,
                     pendingCuts);
         }

@@ -60,6 +60,7 @@ import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import dev.tidewater.engine.worker.state.CallState;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.Loaded;
@@ -192,6 +193,7 @@ public final class JobCall<K, V>
                 joins,
                 number,
                 new AlignedJoin<>(stage, hasEventTime, () -> features.has(Feature.SPELLED_ROWS), this),
+                new WaitingRecords(this),
                 lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
@@ -347,6 +349,7 @@ public final class JobCall<K, V>
         earlierWrites = null;
         access.clear();
         joinCall.clear();
+        lookups.clear();
         emissions.clear();
         timers.clear();
         key = null;
@@ -615,10 +618,11 @@ public final class JobCall<K, V>
         givenUpValue = null;
         hasServiceFailed = false;
         joinCall.begin();
+        lookups.beginAt(watermark);
         if (timer != null) {
             lookups.beginTimer(ofKey.hash(), timer);
         } else {
-            lookups.beginEvent(ofKey.hash(), Objects.requireNonNull(records), index);
+            lookups.beginEvent(ofKey.hash(), partition, Objects.requireNonNull(records), index);
         }
     }
 
@@ -695,7 +699,7 @@ public final class JobCall<K, V>
             return false;
         }
         sourceMark = marker.markOf(batch, index, timestampMillis, watermark, places);
-        if (!joinCall.takeRecord(decodedKey, Objects.requireNonNull(key).hash(), value, batch, index)) {
+        if (!joinCall.takeRecord(decodedKey, Objects.requireNonNull(key).hash(), value, sourceMark, batch, index)) {
             stage.function().process(decodedKey, value, this);
         }
         return true;
@@ -723,10 +727,10 @@ public final class JobCall<K, V>
             return Outcome.DONE;
         }
         JoinState.HeldEvent event = joinCall.takeTimer(ofJoin.get()).orElse(null);
-        if (event == null || ofJoin.get().kind() == JoinTimer.Kind.DROP) {
+        if (event == null || ofJoin.get().dropsItsRecord()) {
             return Outcome.DONE;
         }
-        return ofJoin.get().kind() == JoinTimer.Kind.DEAD_LETTER
+        return ofJoin.get().rejectsItsRecord()
                 ? new Outcome.Rejected(Outcome.Rejected.SKIPPED)
                 : joinHeld(ofKey, ofJoin.get(), event);
     }
@@ -734,9 +738,8 @@ public final class JobCall<K, V>
     private Outcome joinHeld(KeyHandle ofKey, JoinTimer due, JoinState.HeldEvent event) {
         timestampMillis = event.timestampMillis();
         sourceMark = event.mark();
-        lookups.beginHeld(event.source());
         try {
-            joinCall.join(stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), event);
+            joinCall.resume(due, stage.keyCodec().decode(ofKey.bytes(), 0, ofKey.bytes().length), ofKey.hash(), event);
             if (isTooLarge(ofKey)) {
                 throw tooLarge();
             }

@@ -64,7 +64,7 @@ final class RowSpellings {
         this.context = context;
         this.latest = context.state(JoinState.SPELLING);
         this.source = source;
-        this.change = new Change(mark.origin(), stampMillis, source.sentAfterMillis(), source.readMillis());
+        this.change = new Change(mark.origin(), stampMillis, source.sentAfterMillis(), source.arrivedByMillis());
     }
 
     /** For the call's change. It is empty if that does not say how it was spelt. */

@@ -9,6 +9,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of one partition's records, for one range. Records that arrived between the same two ends share a window, which is found once. */
@@ -22,6 +23,10 @@ final class SourceWindows {
     private final boolean needsCuts;
     private final LongSupplier position;
     private final LongSupplier inheritedMillis;
+
+    /** For an offset, the time before which a reset has made ticks void. */
+    private final LongUnaryOperator ticksCountFrom;
+
     private final SeenEnds ends = new SeenEnds();
 
     /** They are as many as the records that the range has read and not processed, at most. */
@@ -39,7 +44,9 @@ final class SourceWindows {
             Partition partition,
             boolean needsCuts,
             LongSupplier position,
-            LongSupplier inheritedMillis) {
+            LongSupplier inheritedMillis,
+            LongUnaryOperator ticksCountFrom) {
+        this.ticksCountFrom = ticksCountFrom;
         this.order = order;
         this.partition = partition;
         this.needsCuts = needsCuts;
@@ -97,33 +104,34 @@ final class SourceWindows {
     }
 
     private void resolve(long offset, int leaderEpoch, long readUntil) {
-        WindowBounds own = ownBounds(offset, leaderEpoch, readUntil);
-        if (own == null) {
-            return;
-        }
-        if (!own.isGap()) {
-            add(offset, own.untilOffset(), own.toWindow());
-            return;
-        }
-        isSearching = true;
-        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, lastPage, found -> {
-            isSearching = false;
-            lastPage = found.page();
-            WindowBounds ticks = WindowBounds.ofTicks(found.ticks(), partition, offset, leaderEpoch);
-            RecordWindow window = own.narrowedBy(needsCuts ? ticks : ticks.withoutCuts());
-            order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
-            add(offset, Math.min(own.untilOffset(), ticks.untilOffset()), window);
-            order.wake().run();
-        });
-    }
-
-    /** Null until the cut has been confirmed. */
-    private @Nullable WindowBounds ownBounds(long offset, int leaderEpoch, long readUntil) {
         SeenEnds.End end = ends.firstWith(offset, leaderEpoch).orElseThrow();
         TableCuts.Found found = needsCuts ? order.cuts().foundBy(end.poll()) : null;
         if (needsCuts && found == null) {
-            return null;
+            return;
         }
+        long cutMillis = found == null ? end.answeredMillis() : Math.max(end.answeredMillis(), found.answeredMillis());
+        RecordWindow own = ownWindow(offset, leaderEpoch, end, cutMillis, found == null ? TableCut.NONE : found.cut());
+        long untilOffset = Math.min(readUntil, end.offset());
+        if (!own.isGap()) {
+            add(offset, untilOffset, own);
+            return;
+        }
+        isSearching = true;
+        TickSearch.run(
+                order.ticks(), partition, offset, leaderEpoch, ticksCountFrom.applyAsLong(offset), lastPage, near -> {
+                    isSearching = false;
+                    lastPage = near.page();
+                    TickWindow ticks =
+                            new TickWindow(near.ticks(), partition, offset, leaderEpoch, order.clockAheadMillis());
+                    RecordWindow window = ticks.narrow(own, cutMillis, needsCuts);
+                    order.coverage()
+                            .saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
+                    add(offset, Math.min(untilOffset, ticks.untilOffset()), window);
+                    order.wake().run();
+                });
+    }
+
+    private RecordWindow ownWindow(long offset, int leaderEpoch, SeenEnds.End end, long cutMillis, TableCut cut) {
         long afterMillis = offset >= forgottenBefore ? ends.lackedMillis(offset, leaderEpoch) : WatermarkRule.NONE;
         if (afterMillis == WatermarkRule.NONE && offset >= position.getAsLong()) {
             afterMillis = inheritedMillis.getAsLong();
@@ -135,13 +143,8 @@ final class SourceWindows {
             afterMillis = Math.max(afterMillis, earlier.getValue().window().afterMillis());
             cutBefore = cutBefore.laterOf(earlier.getValue().window().cutBefore());
         }
-        return new WindowBounds(
-                afterMillis,
-                end.answeredMillis(),
-                found == null ? end.answeredMillis() : Math.max(end.answeredMillis(), found.answeredMillis()),
-                cutBefore,
-                found == null ? TableCut.NONE : found.cut(),
-                Math.min(readUntil, end.offset()));
+        boolean isGap = !TickWindow.isPrompt(afterMillis, cutMillis);
+        return new RecordWindow(afterMillis, end.answeredMillis(), isGap, cutBefore, cut);
     }
 
     private void add(long offset, long untilOffset, RecordWindow window) {

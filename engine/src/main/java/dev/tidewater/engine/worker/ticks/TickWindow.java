@@ -1,0 +1,125 @@
+package dev.tidewater.engine.worker.ticks;
+
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.ticks.Tick;
+import java.util.List;
+
+/**
+ * What some ticks say of the arrival of one record, and of those behind it that came with it.
+ *
+ * <p>Two readings of the progress clock can be compared only if it was equally far ahead of the time of day at both. Otherwise it may have leapt
+ * in between, or one of them may have missed a leap, or a time of day may be wrong. Each comparison therefore allows for the difference.
+ */
+final class TickWindow {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Partition partition;
+    private final long clockAheadMillis;
+    private final List<Tick> lacking;
+    private final List<Tick> having;
+
+    /** Those that have it, and were answered promptly after one that lacked it was asked. */
+    private final List<Tick> prompt;
+
+    /** @param clockAheadMillis see {@link Tick#clockAheadMillis}; as it is for the reader now */
+    TickWindow(List<Tick> ticks, Partition partition, long offset, int leaderEpoch, long clockAheadMillis) {
+        this.partition = partition;
+        this.clockAheadMillis = clockAheadMillis;
+        this.lacking = ticks.stream()
+                .filter(tick -> tick.lacks(partition, offset, leaderEpoch))
+                .toList()
+                .reversed();
+        this.having = ticks.stream()
+                .filter(tick -> tick.has(partition, offset, leaderEpoch))
+                .toList();
+        this.prompt = having.stream().filter(this::followsALackPromptly).toList();
+    }
+
+    static boolean isPrompt(long afterMillis, long millis) {
+        return millis <= afterMillis + SourceTime.PROMPT_MILLIS;
+    }
+
+    /** The records from here on arrived later. */
+    long untilOffset() {
+        return having.stream().mapToLong(tick -> tick.endOf(partition)).min().orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * Narrows what a range has seen itself. Cuts are offsets, and hold whatever the clocks say. The ticks' times count only if they overlap the
+     * range's own.
+     *
+     * @param ownCutMillis when the range's own cut was answered
+     */
+    RecordWindow narrow(RecordWindow own, long ownCutMillis, boolean needsCuts) {
+        long ticksAfter = lacking.stream().mapToLong(this::afterMillisOf).max().orElse(WatermarkRule.NONE);
+        long ticksBy = having.stream().mapToLong(this::byMillisOf).min().orElse(NEVER);
+        boolean doClocksAgree = Math.max(ticksAfter, own.afterMillis()) <= Math.min(ticksBy, own.byMillis());
+        long after = doClocksAgree ? Math.max(own.afterMillis(), ticksAfter) : own.afterMillis();
+        long by = doClocksAgree ? Math.min(own.byMillis(), ticksBy) : own.byMillis();
+        boolean isOwnPrompt = isPrompt(after, ownCutMillis);
+        boolean areTicksPrompt = !prompt.isEmpty() || (doClocksAgree && isPrompt(after, ticksBy));
+        TableCut cut = own.cut();
+        if (needsCuts && (areTicksPrompt || !isOwnPrompt)) {
+            cut = areTicksPrompt == isOwnPrompt ? cut().earlierOf(own.cut()) : cut();
+        }
+        return new RecordWindow(
+                after,
+                by,
+                !isOwnPrompt && !areTicksPrompt,
+                needsCuts ? own.cutBefore().laterOf(cutBefore()) : own.cutBefore(),
+                cut,
+                doClocksAgree ? troubleMillis(by) : WatermarkRule.NONE);
+    }
+
+    private long afterMillisOf(Tick tick) {
+        return tick.askedMillis() + Math.min(0, clockAheadMillis - tick.clockAheadMillis());
+    }
+
+    private long byMillisOf(Tick tick) {
+        return tick.answeredMillis() + Math.max(0, clockAheadMillis - tick.clockAheadMillis());
+    }
+
+    private static long doubtBetween(Tick one, Tick other) {
+        return Math.abs(one.clockAheadMillis() - other.clockAheadMillis());
+    }
+
+    private boolean followsALackPromptly(Tick tick) {
+        for (Tick earlier : lacking) {
+            if (earlier.askedMillis() <= tick.answeredMillis()
+                    && isPrompt(earlier.askedMillis(), tick.answeredMillis() + doubtBetween(earlier, tick))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A table that the first tick left out may come from another, unless that would make its version too late. */
+    private TableCut cut() {
+        return (prompt.isEmpty() ? having : prompt).stream().map(Tick::cut).reduce(TableCut.NONE, TableCut::earlierOf);
+    }
+
+    /** The last tick that lacks the record may still have found its tables after the record had come. One that had ended before it began has not. */
+    private TableCut cutBefore() {
+        return lacking.reversed().stream()
+                .filter(tick -> lacking.stream()
+                        .anyMatch(later -> tick.answeredMillis() + doubtBetween(tick, later) <= later.askedMillis()))
+                .map(Tick::cut)
+                .reduce(TableCut.NONE, (earlier, later) -> later.laterOf(earlier));
+    }
+
+    /** It keeps its distance from the window's end, whatever the ticks' clocks. */
+    private long troubleMillis(long byMillis) {
+        List<Tick> nearest = prompt.isEmpty()
+                ? (having.isEmpty() ? lacking : having).stream().limit(1).toList()
+                : prompt;
+        return nearest.stream()
+                .filter(tick -> tick.troubleMillis() != 0)
+                .mapToLong(tick -> byMillis - (tick.answeredMillis() - tick.troubleMillis()))
+                .max()
+                .orElse(WatermarkRule.NONE);
+    }
+}
