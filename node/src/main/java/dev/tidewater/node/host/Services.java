@@ -88,7 +88,11 @@ public final class Services {
 
     /** The job with the stages that its nodes would give it. */
     public static LoadedJob laidOut(LoadedJob loaded, KafkaAccess access) {
-        return KeyLayouts.matterTo(loaded.job()) ? loaded.laidOutBy(keyLayoutsOf(loaded.topics(), access)) : loaded;
+        if (!KeyLayouts.matterTo(loaded.job())) {
+            return loaded;
+        }
+        requireReachable(access);
+        return loaded.laidOutBy(keyLayoutsOf(loaded.topics(), access));
     }
 
     /** Those of a new job, unless a control log shows others. The check itself says why one cannot be read. */
