@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.tables.InputProbe;
+import dev.tidewater.engine.controller.tables.TurnStages;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;
@@ -177,7 +178,8 @@ public final class Restoration {
     }
 
     private static void decide(
-            LeaderContext context, Origin origin, Savepoint savepoint, JobTopology layout, List<Checkpoint> parts) {
+            LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
+        JobTopology layout = TurnStages.noteIn(found, parts);
         List<Checkpoint> starts = new ArrayList<>();
         for (Checkpoint part :
                 cutBetweenGrains(parts, partition -> layout.keepsKeyGroupsWhole(context.job(), partition))) {

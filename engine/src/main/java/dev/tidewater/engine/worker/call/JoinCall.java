@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.call;
 
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
@@ -13,20 +14,23 @@ import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
 import dev.tidewater.engine.worker.join.JoinTimer;
 import dev.tidewater.engine.worker.join.Joins;
+import dev.tidewater.engine.worker.join.WaitingRecords;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link JobCall} that serves joins: it puts the {@link AlignedJoin} before the function, and passes the call's {@link SourceTime} on. */
+/** The part of a {@link JobCall} that serves joins: it puts the wait for a turn and the {@link AlignedJoin} before the function, and passes the call's {@link SourceTime} on. */
 final class JoinCall<K, V> {
     private final Joins joins;
     private final int stageNumber;
     private final AlignedJoin<K, V> join;
+    private final WaitingRecords waiting;
     private final CallLookups lookups;
     private @Nullable InputProgress range;
     private @Nullable HeldEvent released;
 
-    JoinCall(Joins joins, int stageNumber, AlignedJoin<K, V> join, CallLookups lookups) {
+    JoinCall(Joins joins, int stageNumber, AlignedJoin<K, V> join, WaitingRecords waiting, CallLookups lookups) {
+        this.waiting = waiting;
         this.lookups = lookups;
         this.joins = joins;
         this.stageNumber = stageNumber;
@@ -44,9 +48,15 @@ final class JoinCall<K, V> {
     }
 
     /** Returns false if the record is for the stage's function itself. */
-    boolean takeRecord(K key, int hash, V value, Records records, int index) throws Exception {
+    boolean takeRecord(K key, int hash, V value, Optional<SourceMark> mark, Records records, int index)
+            throws Exception {
+        if (range instanceof JoinInput ofJoin && ofJoin.takesAtOnce(records, index)) {
+            lookups.onChangeOfARow();
+        } else if (lookups.holdIfEarly(waiting, mark, records, index)) {
+            return true;
+        }
         if (range instanceof JoinInput input) {
-            join.onRecord(input, key, hash, value, records, index);
+            join.onRecord(input, key, hash, value, lookups::turnToHold, records, index);
             return true;
         }
         return false;
@@ -58,8 +68,15 @@ final class JoinCall<K, V> {
         return released();
     }
 
-    void join(K key, HeldEvent event) throws Exception {
-        join.join(input(), key, event);
+    /** Goes on with the record that a timer has taken out of the state. */
+    void resume(JoinTimer timer, K key, int hash, HeldEvent event) throws Exception {
+        if (timer.kind() == JoinTimer.Kind.TURN) {
+            lookups.beginTurn(event.source(), event.turn());
+            join.onTurn(input(), key, hash, lookups::turnToHold, event);
+        } else {
+            lookups.beginHeld(event.source(), event.turn());
+            join.join(input(), key, event);
+        }
     }
 
     Optional<HeldEvent> released() {
@@ -76,11 +93,12 @@ final class JoinCall<K, V> {
             int index) {
         if (!joins.needsSourceIn(output)) {
             return joins.lookupsNeedSourceIn(output)
-                    ? Envelope.ofEvent(timestampMillis, lookups.passOn(), value)
+                    ? lookups.withTurn(Envelope.ofEvent(timestampMillis, lookups.passOn(), value))
                     : Envelope.ofEvent(timestampMillis, value);
         }
         SourceTime source = timer != null ? sourceOf(timer) : sourceOf(Objects.requireNonNull(records), index);
-        return joins.envelope(output, timestampMillis, source, value);
+        byte[] envelope = joins.envelope(output, timestampMillis, source, value);
+        return joins.lookupsNeedSourceIn(output) ? lookups.withTurn(envelope) : envelope;
     }
 
     private SourceTime sourceOf(Timer timer) {
@@ -88,8 +106,8 @@ final class JoinCall<K, V> {
     }
 
     private SourceTime sourceOf(Records records, int index) {
-        return range instanceof ConfirmedEnds
-                ? joins.newSource(records.timestamps()[index], joins.stamperOf(records, index, range), range)
+        return range instanceof ConfirmedEnds ends
+                ? joins.newSource(records, index, ends)
                 : Envelope.sourceOf(records, index);
     }
 

@@ -26,6 +26,7 @@ import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
+import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.worker.state.CallState;
@@ -62,6 +63,7 @@ public final class Stages {
     private final Joins joins;
     private final InputOrder order;
     private final BroadcastCopies broadcasts;
+    private final RangeLookups.Shared forLookups;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
 
     /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
@@ -90,6 +92,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         this.joins = new Joins(job, layout, order.clock(), clock);
+        this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, loop::nanos);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             CallState.Factory states = memory.newCalls();
@@ -153,18 +156,19 @@ public final class Stages {
     }
 
     /** Null unless the range's stage reads a broadcast table, or sends to one that does. */
-    public @Nullable RangeLookups newLookups(Checkpoint start, @Nullable InputProgress progress) {
+    public @Nullable RangeLookups newLookups(
+            Checkpoint start, JobTopology present, List<InputQueue> sources, @Nullable InputProgress progress) {
         int number = layout.stageOf(start.range().partition());
         boolean isNew = !layout.hasChangedGraph() && start.source().readEnds().isEmpty();
         return joins.leadsToLookups(number)
                 ? new RangeLookups(
+                        forLookups,
                         job.stages().get(number),
                         number,
-                        broadcasts,
-                        joins,
-                        clock,
+                        sources,
                         progress,
-                        start.broadcastPast(),
+                        start,
+                        present,
                         isNew ? layout.createdMillis() : 0)
                 : null;
     }
@@ -215,7 +219,11 @@ public final class Stages {
                     .map(time -> boundedLateness(
                             stage, time, partition, history, commits, guard, surroundings, used, lookups));
         }
-        return Optional.of(new Frontier(sendersTo(stage).boxed().toList(), reader, inputTimes));
+        return Optional.of(new Frontier(
+                sendersTo(stage).boxed().toList(),
+                reader,
+                inputTimes,
+                lookups == null ? Frontier.Turns.NONE : lookups.turns().forFrontier()));
     }
 
     /** The partitions of the stages that write to a stage's internal topic. */
@@ -239,7 +247,7 @@ public final class Stages {
                 .formatted(stage.name(), stage.input(), index);
         RecordTimes<?, ?> times = new RecordTimes<>(stage, index, history);
         BoundedLateness.Timestamps accepted = (records, at) ->
-                times.ofAccepted(records, at, lookups == null ? null : lookups.forDryCall(records, at));
+                times.ofAccepted(records, at, lookups == null ? null : lookups.forDryCall(partition, records, at));
         return new BoundedLateness(
                 time,
                 guard.apply(times),

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.timers;
 
-import dev.tidewater.api.Timer;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
@@ -79,12 +78,16 @@ final class KeyGroupTimers {
     /** Up to this time, the first timer that is not shown may be of any size. */
     private OptionalLong admittedMillis = OptionalLong.empty();
 
-    KeyGroupTimers(StateBackend backend, int grain, Timer.Domain domain, TimerFilter filter) {
+    KeyGroupTimers(StateBackend backend, int grain, KeyedTimer.Line line, TimerFilter filter) {
         this.filter = filter;
         this.backend = backend;
         this.key = KeyGroups.keyOf(grain);
-        this.horizon = KeyedTimer.boundBefore(domain);
+        this.horizon = KeyedTimer.boundBefore(line);
         this.end = CellNames.endOfState(horizon);
+    }
+
+    void assumeNone() {
+        horizon = end;
     }
 
     long earliestMillis() {
@@ -148,7 +151,7 @@ final class KeyGroupTimers {
 
     /** Returns whether that changes what it knows. */
     boolean onSet(byte[] name, Optional<TimerHold> value) {
-        if (!filter.takes(name, value)) {
+        if (!filter.takes(name, name.length, value)) {
             // It may have been set before, with another value.
             return onRemoved(name);
         }
@@ -265,16 +268,16 @@ final class KeyGroupTimers {
         CellReader cells = new CellReader().reset(page.cells());
         byte[] last = null;
         while (cells.next()) {
-            last = cells.copyName();
             Optional<TimerHold> value = TimerHold.read(cells.array(), cells.valueStart(), cells.valueLength());
-            isPassing = !filter.takes(last, value);
+            isPassing = !filter.takes(cells.name(), cells.nameLength(), value);
             if (isPassing) {
-                passedBytes = Math.min(passedBytes + last.length, MAX_PASSING_BYTES);
+                passedBytes = Math.min(passedBytes + cells.nameLength(), MAX_PASSING_BYTES);
             } else {
-                near.add(last);
-                unshownBytes += last.length;
+                near.add(cells.copyName());
+                unshownBytes += cells.nameLength();
                 holdOf(value).ifPresent(hold -> holds.put(near.getLast(), hold));
             }
+            last = cells.end() == page.cells().length ? cells.copyName() : null;
         }
         horizon = CellNames.compare(page.until(), end) < 0 ? page.until() : end;
         droppedBytes = horizon.length > MAX_NEAR_BYTES && !awaitsTheAdmitted() ? horizon.length : 0;
