@@ -17,7 +17,7 @@ Only the last was built. The others were judged by reading the code.
 
 ## What a correction is made from
 `HeldCorrections` takes the first that it has: a merge, the record itself, a snapshot of the total, or the total. A snapshot serves a key with one sender, which no record can pass.
-The total alone is left for a window that is chained behind a `keyBy` with neither a merge nor a codec, and for an upgrade that changes the codec. It loses no record, and gives the same number of corrections.
+The total alone is left for a window that is chained behind a `keyBy` with neither a merge nor a codec, and for an upgrade that changes the codec. It also serves a key whose spellings are late in several partitions, where snapshots would go back. It loses no record, and gives the same number of corrections, but their values depend on timing ([KN12a](../bugs/bug-KN12a-corrections-that-show-later-records.md)).
 
 Behind a `keyBy` and state, the last correction always gives the total, so the last result is the one that such jobs had before. For an aggregate that does not care about order, that is no difference.
 For one that does, a correction before the last can have an earlier record after a later one.

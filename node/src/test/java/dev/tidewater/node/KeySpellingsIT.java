@@ -109,7 +109,7 @@ class KeySpellingsIT {
             awaitTotals(kafka, "out", 1, 1);
 
             assertThat(first.runCold("upgrade", "--dry-run").succeeds()).contains("meters.as-sent");
-            assertThat(first.runCold("upgrade", "--param=timers=yes").failsInOneLine())
+            assertThat(refusalOf(first.runCold("upgrade", "--param=timers=yes")))
                     .contains("inTimeOrder()", "\"checked\"");
 
             Path export = exportOf(first);
@@ -145,7 +145,7 @@ class KeySpellingsIT {
             send(kafka, OTHER);
             first.awaitStatus(status -> status.problems().toString().contains("key_bytes"));
 
-            assertThat(first.runCold("upgrade", "--same-key-bytes=meters").failsInOneLine())
+            assertThat(refusalOf(first.runCold("upgrade", "--same-key-bytes=meters")))
                     .contains("were imported", "key_bytes");
             assertThat(importingWithTimers(stateOfOne(false), "--id=refused", "--same-key-bytes=meters")
                             .failsInOneLine())
@@ -156,6 +156,12 @@ class KeySpellingsIT {
             upAgain(second, kafka, "--partitions=3", "--param=timers=yes");
             awaitTotals(kafka, "again", 2, 2);
         }
+    }
+
+    /** On a busy machine a warning of a stall may come first. */
+    private static String refusalOf(Run run) {
+        assertThat(run.exitCode()).as(run.output()).isNotZero();
+        return run.output().lines().toList().getLast();
     }
 
     /** Gives each meter the total 1. */

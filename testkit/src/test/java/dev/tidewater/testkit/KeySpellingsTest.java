@@ -1,5 +1,7 @@
 package dev.tidewater.testkit;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,13 +59,20 @@ class KeySpellingsTest {
                 .containsExactly(10L, 20L);
     }
 
-    private static List<Long> totalsOf(Codec<Meter> keys, byte[] first, byte[] second) {
+    @Test
+    void soDoesOneThatIsReadAsATree() {
+        List<Long> totals = totalsOf(JsonCodec.of(JsonNode.class), JSON.encode(METER), Codecs.STRING.encode("{\"unit\":2,\"site\":1}"));
+
+        KnownBug.expectFailure("TA5", "[10L, 10L]", () -> assertThat(totals).containsExactly(10L, 20L));
+    }
+
+    private static <K> List<Long> totalsOf(Codec<K> keys, byte[] first, byte[] second) {
         JobHarness harness = JobHarness.start(() -> job(keys));
         harness.input("readings", Codecs.BYTES, Codecs.LONG).send(first, 10L).send(second, 10L);
         return harness.take(TOTALS).stream().map(Map.Entry::getValue).toList();
     }
 
-    private static Job job(Codec<Meter> keys) {
+    private static <K> Job job(Codec<K> keys) {
         Pipeline pipeline = new Pipeline();
         pipeline.from(Job.reading("readings", keys, Codecs.LONG))
                 .byKey(Codecs.LONG)

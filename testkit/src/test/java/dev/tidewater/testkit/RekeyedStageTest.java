@@ -1,5 +1,7 @@
 package dev.tidewater.testkit;
 
+import java.util.stream.IntStream;
+import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,7 +46,7 @@ class RekeyedStageTest {
     private static final int PARTITIONS = 2;
     private static final Codec<Meter> JSON = JsonCodec.of(Meter.class);
     private static final String OWN = "{\"site\":1,\"unit\":2}";
-    private static final String OTHER = inTheOtherPartition();
+    private static final String OTHER = spellingIn(1 - partitionOf(OWN, PARTITIONS), PARTITIONS);
     private static final ValueSpec<Long> TOTAL = new ValueSpec<>("total", Codecs.LONG);
     private static final Output<Meter, String> OUT = Output.appends("out", JSON, Codecs.STRING);
 
@@ -80,7 +82,7 @@ class RekeyedStageTest {
 
         assertThat(results())
                 .last()
-                .isEqualTo(new InputRecord("readings", partitionOf(OTHER), 1, 7, headers) + " at 7");
+                .isEqualTo(new InputRecord("readings", partitionOf(OTHER, PARTITIONS), 1, 7, headers) + " at 7");
     }
 
     @Test
@@ -288,6 +290,46 @@ class RekeyedStageTest {
         assertThat(results()).containsExactly("silent at 3500");
     }
 
+    @Test
+    void theCorrectionsOfAWindowThatCannotMergeNeverGoBack() {
+        assertThat(correctionsOfTwoSpellings()).hasSize(3).isSorted().endsWith(112L);
+    }
+
+    @Test
+    void eachOfThemAddsOneRecord() {
+        List<Long> corrections = correctionsOfTwoSpellings();
+
+        KnownBug.expectFailure("KN12a", "duplicate", () -> assertThat(corrections).doesNotHaveDuplicates());
+    }
+
+    /** Both spellings are late in their own partitions, and a third partition keeps their window open. */
+    private List<Long> correctionsOfTwoSpellings() {
+        harness = JobHarness.start(
+                () -> {
+                    Pipeline pipeline = new Pipeline();
+                    pipeline.from(reading().eventTime(EventTime.<Long>ofRecords(Duration.ZERO)
+                                    .allowingLateness(Duration.ofSeconds(10))
+                                    .lateTo("late")))
+                            .filter(value -> value > 0)
+                            .byKey()
+                            .window(Windows.tumbling(Duration.ofMillis(100)))
+                            .withUpdates()
+                            .aggregate("window", Aggregate.of(Codecs.LONG, () -> 0L, Long::sum))
+                            .map(update -> "" + update.value())
+                            .to(OUT);
+                    return pipeline.job();
+                },
+                Disruption.NONE,
+                3);
+        readings = harness.input("readings", Codecs.STRING, Codecs.LONG);
+        List<String> spellings = IntStream.range(0, 3).mapToObj(partition -> spellingIn(partition, 3)).toList();
+        readings.send(spellings.get(2), 1L, 10);
+        readings.send(spellings.get(0), 0L, 300).send(spellings.get(0), 0L, 300).send(spellings.get(1), 0L, 300);
+        readings.send(spellings.get(0), 1L, 20).send(spellings.get(1), 10L, 20).send(spellings.get(0), 100L, 20);
+        readings.send(spellings.get(2), 0L, 300);
+        return results().stream().skip(1).map(Long::valueOf).toList();
+    }
+
     private void start(Supplier<Job> jobs) {
         start(jobs, Disruption.NONE);
     }
@@ -314,16 +356,16 @@ class RekeyedStageTest {
         return reading().eventTime(EventTime.<Long>ofRecords(Duration.ZERO).lateTo("late"));
     }
 
-    private static String inTheOtherPartition() {
+    private static String spellingIn(int partition, int partitions) {
         String spelling = "{\"unit\":2,\"site\":1}";
-        while (partitionOf(spelling) == partitionOf(OWN)) {
+        while (partitionOf(spelling, partitions) != partition) {
             spelling += " ";
         }
         return spelling;
     }
 
-    private static int partitionOf(String key) {
+    private static int partitionOf(String key, int partitions) {
         byte[] bytes = Codecs.STRING.encode(key);
-        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, PARTITIONS);
+        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, partitions);
     }
 }

@@ -12,7 +12,7 @@ import java.util.Optional;
  */
 final class ArrivalTotals<A> {
     /**
-     * @param wasOvertaken whether the window has taken a record while an earlier one was held
+     * @param wasOvertaken whether the window has taken a record while an earlier one was held, or may do so
      * @param isTaken whether the window has taken this for its value, and so has the records that are still held
      * @param held how many of its records are held
      */
@@ -57,6 +57,11 @@ final class ArrivalTotals<A> {
         of(window, context)
                 .ifPresent(total -> store(
                         window, new Total<>(addition.to(total.value()), true, total.isTaken(), total.held()), context));
+    }
+
+    /** Says that the held records may get their turns in another order than the total has them. */
+    void onOvertaken(long window, Context context) {
+        of(window, context).ifPresent(total -> store(window, new Total<>(total.value(), true, total.isTaken(), total.held()), context));
     }
 
     /** @param isTaken whether the window takes the total in place of the record */

@@ -26,8 +26,7 @@ import java.util.function.Consumer;
  *   <li>Its aggregate is merged.
  *   <li>The record itself is added, which the {@link HeldIndex} has kept.
  *   <li>The window takes the total as it was just after the record, which the cell has in place of a reported value. That serves a key
- *       with one sender, whose records need have no codec. The last record takes the whole total, which is the same unless the key's
- *       spellings have come from several partitions.
+ *       with one sender, whose records need have no codec. Two spellings of a key count as two senders.
  *   <li>The window takes the whole total, which loses nothing but shows later corrections early.
  * </ol>
  */
@@ -86,6 +85,9 @@ final class HeldCorrections<V, A> {
         if (rule.needsTotal()) {
             A total = totals.addHeld(window, soFar -> aggregate.add(soFar, value), context);
             snapshot = !merges && !index.keepsRecords() && rule.hasOneSender() ? aggregate.copyOf(total) : null;
+            if (snapshot != null && index.hasSeveralOrigins(window, context)) {
+                totals.onOvertaken(window, context);
+            }
         }
         context.state(cells).put(number, new Cell<>(alone, snapshot, false, rule.needsTotal(), window));
         context.timers().set(new Ticket(dueMillis, mark, number, context.timestampMillis()).toTimer(tagStart));

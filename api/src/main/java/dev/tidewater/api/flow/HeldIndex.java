@@ -68,6 +68,18 @@ final class HeldIndex<V> {
                 .toList();
     }
 
+    /** Whether a window holds records of several origins, whose turns may be in another order than their arrival. */
+    boolean hasSeveralOrigins(long window, Context context) {
+        byte[] from = keyOf(window, 0, 0, Long.MIN_VALUE);
+        byte[] until = keyOf(window, -1, -1, Long.MAX_VALUE);
+        return !entries(context).scan(from, until).first().map(this::originOf)
+                .equals(entries(context).scan(from, until).descending().first().map(this::originOf));
+    }
+
+    private int originOf(Map.Entry<byte[], byte[]> entry) {
+        return ByteBuffer.wrap(entry.getKey()).getInt(owner.length + Long.BYTES);
+    }
+
     private byte[] encode(@Nullable V record) {
         if (record == null || codec == null) {
             return new byte[0];

@@ -68,7 +68,7 @@ final class ExportedRanges implements StartPositions {
         if (stage.stage().keyLayout() == KeyLayout.REKEYED
                 && !line.text("topic").equals(stage.stage().input())) {
             throw new IllegalArgumentException(
-                    "this range has read its topic itself, but stage %1$s is to be re-keyed. Give --start a file of offsets, or keep the senders' bytes with --same-key-bytes %1$s"
+                    "this range has read its topic itself, but stage %1$s is to be re-keyed. Give --start a file of offsets, and --watermark the lowest in the export if it has any. Or keep the senders' bytes with --same-key-bytes %1$s"
                             .formatted(stage.stage().name()));
         }
         if (line.optionalNumber("grown_to").isPresent()) {

@@ -1,5 +1,6 @@
 package dev.tidewater.testkit.flow;
 
+import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -142,7 +143,7 @@ class LateTurnsTest {
     }
 
     @Test
-    void aWindowWithNeitherAMergeNorACodecForItsRecordsGivesEachCorrectionTheTotal() {
+    void aWindowWithNeitherAMergeNorACodecForItsRecordsAlsoAddsOneRecordInEachCorrection() {
         Rig rig = new Rig(
                 Disruption.NONE,
                 2,
@@ -158,8 +159,10 @@ class LateTurnsTest {
         rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
         rig.send("left", "k", "a20", 30).send("left", "k", "a300", 20).send("left", otherSender(), "a4000", 40);
 
-        assertThat(rig.watermark(200).results())
-                .containsExactly("a CLOSED 4001", "a CORRECTION 4321", "a CORRECTION 4321");
+        List<String> results = rig.watermark(200).results();
+
+        assertThat(results).hasSize(3).startsWith("a CLOSED 4001").endsWith("a CORRECTION 4321");
+        KnownBug.expectFailure("KN12a", "4321", () -> assertThat(results.get(1)).isEqualTo("a CORRECTION 4021"));
     }
 
     @Test

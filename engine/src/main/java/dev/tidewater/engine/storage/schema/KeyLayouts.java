@@ -125,7 +125,7 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
             throw new IllegalArgumentException(
                     ("stage %1$s is re-keyed, and this code gives it event time and a function with timers. In a backlog an event could then pass a timer"
                                     + " that is due. Put inTimeOrder() before the function. Or export a savepoint with the old code, change \"%1$s\":\"rekeyed\""
-                                    + " to \"%1$s\":\"checked\" in its first line, and import that with this code and a file of the offsets")
+                                    + " to \"%1$s\":\"checked\" in its first line, and import that with this code, a file of the offsets and the export's lowest --watermark")
                             .formatted(stage.name()));
         }
     }
