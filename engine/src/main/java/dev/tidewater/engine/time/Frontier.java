@@ -29,12 +29,21 @@ public final class Frontier implements WatermarkRule {
         }
     }
 
+    /** Is shown how far the senders have processed the job's input. */
+    public interface InputTimes {
+        InputTimes IGNORED = (_, _) -> {};
+
+        void onMarks(long offset, List<RangeWatermark> times);
+    }
+
+    private final InputTimes inputTimes;
     private final LowestMark marks;
     private final Reader reader;
     private final Turns turns;
 
     /** @param partitions those of all the stages that send to the topic, as the job numbers them */
-    public Frontier(List<Integer> partitions, Reader reader, Turns turns) {
+    public Frontier(List<Integer> partitions, Reader reader, InputTimes inputTimes, Turns turns) {
+        this.inputTimes = inputTimes;
         this.turns = turns;
         this.marks = new LowestMark(partitions);
         this.reader = reader;
@@ -54,6 +63,8 @@ public final class Frontier implements WatermarkRule {
         }
         if (Envelope.holdsProgress(records, index)) {
             reader.onProgress(records.offsets()[index], Envelope.progressOf(records, index));
+        } else if (Envelope.holdsInputTimes(records, index)) {
+            inputTimes.onMarks(records.offsets()[index], Envelope.progressOf(records, index));
         } else {
             reader.onRecord(records, index);
         }
@@ -64,6 +75,7 @@ public final class Frontier implements WatermarkRule {
     public boolean isEvent(Records records, int index) {
         return !Envelope.holdsMarks(records, index)
                 && !Envelope.holdsProgress(records, index)
+                && !Envelope.holdsInputTimes(records, index)
                 && !Envelope.holdsTurnMarks(records, index);
     }
 

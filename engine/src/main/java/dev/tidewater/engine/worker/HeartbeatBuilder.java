@@ -10,7 +10,6 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.Vitals;
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -33,8 +32,6 @@ final class HeartbeatBuilder {
     private final TaskContext taskContext;
     private final TermContext termContext;
     private final Collection<RangeTask> ranges;
-    private final FlushScheduler snapshots;
-    private final SavepointHandler cuts;
     private final JobIdleness idleness;
     private final StoreGuard guard;
     private final StoreBacklog backlog;
@@ -50,8 +47,6 @@ final class HeartbeatBuilder {
     HeartbeatBuilder(
             TaskContext taskContext,
             Collection<RangeTask> ranges,
-            FlushScheduler snapshots,
-            SavepointHandler cuts,
             JobIdleness idleness,
             StoreGuard guard,
             StoreBacklog backlog,
@@ -61,8 +56,6 @@ final class HeartbeatBuilder {
         this.taskContext = taskContext;
         this.termContext = taskContext.termContext();
         this.ranges = ranges;
-        this.snapshots = snapshots;
-        this.cuts = cuts;
         this.idleness = idleness;
         this.guard = guard;
         this.backlog = backlog;
@@ -150,13 +143,7 @@ final class HeartbeatBuilder {
                 committer.restatement(),
                 committer.recoveryPoint(),
                 released,
-                ranges.stream()
-                        .flatMap(range ->
-                                range
-                                        .status()
-                                        .map(status -> status.waitingFor(waitOf(range, status.waitsFor())))
-                                        .stream())
-                        .toList(),
+                ranges.stream().flatMap(range -> range.status().stream()).toList(),
                 Duration.ofNanos(committer.stalledNanos()).toMillis(),
                 termContext
                         .counters()
@@ -211,14 +198,5 @@ final class HeartbeatBuilder {
                 .flatMap(range ->
                         range.whileOpen().flatMap(open -> open.reporter().demand()).stream())
                 .toList();
-    }
-
-    /** What keeps a range from its turn in the term's step says more than what it would do next. */
-    Optional<Wait> waitOf(RangeTask range, Optional<Wait> next) {
-        return next.map(own -> taskContext
-                .committer()
-                .waitsFor(range.epoch())
-                .or(() -> snapshots.waitOf(range))
-                .orElse(cuts.waitOf(range).orElse(own)));
     }
 }

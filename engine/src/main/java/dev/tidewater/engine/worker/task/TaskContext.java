@@ -8,6 +8,7 @@ import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.input.InputFetcher;
 import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.migration.MigrationContext;
+import dev.tidewater.engine.worker.order.InputClocks;
 import dev.tidewater.engine.worker.term.TermContext;
 
 /**
@@ -23,6 +24,7 @@ public record TaskContext(
         ServiceRequests services,
         LatencyLog latencyLog,
         InputFetcher inputs,
+        InputClocks inputClocks,
         CommitDraft draft,
         Committer committer,
         Skips skips,

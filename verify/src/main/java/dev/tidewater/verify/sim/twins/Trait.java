@@ -42,7 +42,6 @@ public enum Trait {
                 switch (this) {
                     case LOOKUP_BY_A_TIMER -> "KN4b";
 
-                    case TIMERS_IN_PROCESSING_TIME -> "RP7";
 
                     default -> null;
                 });
