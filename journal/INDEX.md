@@ -656,6 +656,7 @@
 - [TK12. A table from `asTable()` lost a late change for good](bugs/bug-TK12-late-change-of-as-table.md)
 - [TK13. A read by name left out which case of a sealed interface a value is](bugs/bug-TK13-case-of-a-sealed-interface.md)
 - [TK14. After two joins in a row, a third join's whole backlog was joined with nothing](bugs/bug-TK14-a-table-waits-for-a-stream.md)
+- [TK2. A split stream that had not begun seems to have begun](bugs/bug-TK2-a-split-stream-seems-to-have-begun.md)
 - [TK2. With `Partitioner.NONE`, one key's requests to a service ran together and out of order](bugs/bug-TK2-requests-out-of-order-without-a-partitioner.md)
 - [TK3. `JsonCodec` committed `null`, which it could not read](bugs/bug-TK3-json-null.md)
 - [TK4. `JsonCodec` wrote `{}` for a value whose fields it could not see](bugs/bug-TK4-json-without-its-fields.md)

@@ -1,7 +1,10 @@
 package dev.tidewater.verify.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
@@ -12,6 +15,7 @@ import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +79,25 @@ class RestoredJoinTest extends StagedRows {
         restore(saved, false);
 
         assertHealthyWith(1L);
+    }
+
+    /** Such a savepoint does not say whether the stream had begun, and one of its ranges stands behind the other's records. */
+    @Test
+    void andThatOfASplitStreamAtLevel0() {
+        cluster.pinFeatureLevel(0);
+        startOneWorker();
+        operator.client().command(new Command.Split(Optional.of("p1")), _ -> {});
+        pass(10);
+        List<String> keys = IntStream.range(0, 20).mapToObj(i -> "k" + i).toList();
+        keys.forEach(key -> write(INPUT, key, 0, nowMillis() - DAY_MILLIS));
+        keys.forEach(key -> setRow(key, 1));
+        restart(cluster.workers());
+        pass(20);
+        SavepointId saved = saveAndLoseTheJob();
+        cluster.unpinFeatureLevel();
+        restore(saved, false);
+
+        assertThat(counts()).hasSize(keys.size()).containsOnly(1L);
     }
 
     @Test

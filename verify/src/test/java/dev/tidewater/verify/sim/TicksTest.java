@@ -104,6 +104,19 @@ class TicksTest extends StagedPrices {
         assertThat(problems()).isEmpty();
     }
 
+    /** The worker cannot tell the jump from a suspension, in which it would have missed the event's arrival. */
+    @ParameterizedTest
+    @ValueSource(longs = {700, 86_000})
+    void aJumpOfTheWorkersClockHidesNoChangeFromASlowSender(long skewMillis) {
+        pass(30);
+        produce(ROWS, 2, 0);
+        produce(INPUT, 0, 150);
+        cluster.workers().getFirst().loop().setWallSkewMillis(skewMillis);
+        pass(30);
+
+        assertHealthyWith(2L);
+    }
+
     private void sendFor(int seconds) {
         for (int i = 0; i < 20 * seconds; i++) {
             produce(INPUT, 0, 0);

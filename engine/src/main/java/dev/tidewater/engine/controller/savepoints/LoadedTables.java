@@ -102,7 +102,8 @@ final class LoadedTables {
                     long start = starts.modes().get(stage) == StageStart.Mode.RESUME
                             ? extents.get(topology.ids().idOf(stage, partition)).start()
                             : 0;
-                    return savepoint.partsOf(stage, partition).stream().anyMatch(part -> part.offset() > start);
+                    // A range that has not begun still passes the records of its partition's other ranges.
+                    return savepoint.partsOf(stage, partition).stream().allMatch(part -> part.offset() > start);
                 });
     }
 

@@ -18,6 +18,7 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.ticks.InputOrder;
+import dev.tidewater.engine.worker.ticks.Reading;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,7 @@ public final class ConfirmedEnds implements InputProgress {
     private record Source(InputQueue input, SteppedTime ends) {}
 
     private final List<Source> sources;
+    private final InputOrder order;
     private final ProgressClock clock;
     private final TimeOfDay timeOfDay;
     private final InputOutages outages;
@@ -64,6 +66,7 @@ public final class ConfirmedEnds implements InputProgress {
         this.sources = inputs.stream()
                 .map(input -> new Source(input, new SteppedTime()))
                 .toList();
+        this.order = order;
         this.clock = order.clock();
         this.windows = new RecordWindows(order, layout, inputs, needsCuts, this::sentAfterMillis);
         this.inherited = start.source().confirmation();
@@ -85,7 +88,8 @@ public final class ConfirmedEnds implements InputProgress {
             return;
         }
         openQuestions = sources.size();
-        long askedMillis = clock.passedEverywhereMillis();
+        Reading asked = order.asking();
+        long askedMillis = asked.progressMillis();
         if (isOwed) {
             isOwed = false;
             openQuestions++;
@@ -103,7 +107,7 @@ public final class ConfirmedEnds implements InputProgress {
                 if (answer instanceof Result.Ok<Position>(Position end)
                         && !hasLostItsTail(each.input(), position, end)) {
                     each.ends.add(end.offset(), askedMillis);
-                    windows.onConfirmed(partition, end, askedMillis);
+                    windows.onConfirmed(partition, end, asked);
                     onAnswer.run();
                 } else {
                     outages.onTrouble(timeOfDay.nowMillis());

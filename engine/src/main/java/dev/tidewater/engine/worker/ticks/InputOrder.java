@@ -2,6 +2,8 @@ package dev.tidewater.engine.worker.ticks;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.CoverageSink;
+import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Topics;
@@ -15,6 +17,7 @@ import java.util.function.LongSupplier;
  * @param wake is run when a range that waits may go on
  */
 public record InputOrder(
+        Loop loop,
         ProgressClock clock,
         LongSupplier brokersMillis,
         TableCuts cuts,
@@ -24,12 +27,23 @@ public record InputOrder(
     public static InputOrder of(Ports ports, Topics topics, Job job, String instance, Runnable wake) {
         ProgressClock clock = new ProgressClock(ports.loop()::wallMillis, ports.loop()::nanos);
         return new InputOrder(
+                ports.loop(),
                 clock,
                 ports.log()::nowMillis,
                 new TableCuts(ports, job, clock, wake),
                 new TickPages(ports, new Partition(topics.ticks(), 0), instance),
                 ports.witness(),
                 wake);
+    }
+
+    /** For saying that Kafka lacked at this instant what it is about to be asked for. */
+    public Reading asking() {
+        return new Reading(clock.passedEverywhereMillis(), Moment.now(loop));
+    }
+
+    /** For saying that Kafka had by this instant what it has just given. */
+    Reading answered() {
+        return new Reading(clock.nowMillis(), Moment.now(loop));
     }
 
     /** See {@link Tick#clockAheadMillis}. */

@@ -53,10 +53,10 @@ public final class RecordWindows {
         return layout.get().has(Feature.TICKS);
     }
 
-    /** Says that a source's end has just been confirmed, which was asked for at a time of the progress clock. */
-    public void onConfirmed(int partition, Position end, long askedMillis) {
+    /** Says that a source's end has just been confirmed. */
+    public void onConfirmed(int partition, Position end, Reading asked) {
         if (areRecorded()) {
-            of(partition).onConfirmed(end, askedMillis);
+            of(partition).onConfirmed(end, asked);
         }
     }
 

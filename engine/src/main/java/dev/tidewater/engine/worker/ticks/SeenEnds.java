@@ -1,11 +1,11 @@
 package dev.tidewater.engine.worker.ticks;
 
 import dev.tidewater.engine.time.SourceTime;
-import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ends of one partition that one range has seen itself, from its position on. A range that stands still goes on confirming ends, so it
@@ -18,24 +18,24 @@ final class SeenEnds {
     private static final int DENSE_ENDS = 32;
 
     /**
-     * @param askedMillis Kafka had acknowledged nothing beyond it by then. It is {@link WatermarkRule#NONE} for a read, which cannot show that
-     * @param answeredMillis Kafka had all before it by then
+     * @param asked Kafka had acknowledged nothing beyond it by then. It is null for a read, which cannot show that
+     * @param answered Kafka had all before it by then
      * @param poll that of the {@link TableCuts} which began next
      */
-    record End(long offset, int leaderEpoch, long askedMillis, long answeredMillis, long poll) {
+    record End(long offset, int leaderEpoch, @Nullable Reading asked, Reading answered, long poll) {
         boolean has(long recordOffset, int recordEpoch) {
             return TopicEnds.covers(offset, leaderEpoch, recordOffset, recordEpoch);
         }
     }
 
     private final Deque<End> ends = new ArrayDeque<>();
-    private long passedMillis = WatermarkRule.NONE;
+    private @Nullable Reading passed;
 
     void add(End end) {
         End last = ends.pollLast();
         if (last != null && last.offset() == end.offset() && last.leaderEpoch() == end.leaderEpoch()) {
-            long askedMillis = Math.max(last.askedMillis(), end.askedMillis());
-            ends.add(new End(last.offset(), last.leaderEpoch(), askedMillis, last.answeredMillis(), last.poll()));
+            Reading asked = laterOf(last.asked(), end.asked());
+            ends.add(new End(last.offset(), last.leaderEpoch(), asked, last.answered(), last.poll()));
             return;
         }
         if (last != null && !isReplacedBy(end)) {
@@ -46,14 +46,15 @@ final class SeenEnds {
 
     /** Whether the last end, which has been taken out, can be done without. */
     private boolean isReplacedBy(End next) {
+        Reading asked = ends.size() >= DENSE_ENDS ? ends.getLast().asked() : null;
         return ends.size() + 1 >= MAX_ENDS
-                || (ends.size() >= DENSE_ENDS
-                        && ends.getLast().askedMillis() >= next.answeredMillis() - SourceTime.PROMPT_MILLIS / 2);
+                || (asked != null
+                        && asked.progressMillis() >= next.answered().progressMillis() - SourceTime.PROMPT_MILLIS / 2);
     }
 
     /** Says that the partition ended before all that is remembered. */
-    void onNothingNew(long askedMillis) {
-        passedMillis = Math.max(passedMillis, askedMillis);
+    void onNothingNew(Reading asked) {
+        passed = laterOf(passed, asked);
     }
 
     Optional<End> firstWith(long offset, int leaderEpoch) {
@@ -65,21 +66,25 @@ final class SeenEnds {
         return Optional.empty();
     }
 
-    /** When it last found the record missing, or {@link WatermarkRule#NONE}. The offset must not have been forgotten. */
-    long lackedMillis(long offset, int leaderEpoch) {
-        long millis = passedMillis;
+    /** When it last found the record missing, if it has. The offset must not have been forgotten. */
+    Optional<Reading> lastWithout(long offset, int leaderEpoch) {
+        Reading last = passed;
         for (End end : ends) {
             if (end.has(offset, leaderEpoch)) {
                 break;
             }
-            millis = Math.max(millis, end.askedMillis());
+            last = laterOf(last, end.asked());
         }
-        return millis;
+        return Optional.ofNullable(last);
     }
 
     void forgetBefore(long offset) {
         while (!ends.isEmpty() && ends.getFirst().offset() <= offset) {
-            passedMillis = Math.max(passedMillis, ends.removeFirst().askedMillis());
+            passed = laterOf(passed, ends.removeFirst().asked());
         }
+    }
+
+    private static @Nullable Reading laterOf(@Nullable Reading one, @Nullable Reading other) {
+        return one == null || (other != null && other.progressMillis() >= one.progressMillis()) ? other : one;
     }
 }

@@ -5,8 +5,11 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** The windows of one partition's records, for one range. Records that arrived between the same two ends share a window, which is found once. */
 final class SourceWindows {
     private static final long NO_POLL = 0;
+    private static final long PROMPT_NANOS =
+            Duration.ofMillis(SourceTime.PROMPT_MILLIS).toNanos();
 
     private record Span(long fromOffset, long untilOffset, RecordWindow window) {}
 
@@ -54,12 +59,12 @@ final class SourceWindows {
         this.inheritedMillis = inheritedMillis;
     }
 
-    void onConfirmed(Position end, long askedMillis) {
+    void onConfirmed(Position end, Reading asked) {
         forget();
         if (end.offset() <= forgottenBefore) {
-            ends.onNothingNew(askedMillis);
+            ends.onNothingNew(asked);
         } else {
-            see(end.offset(), end.leaderEpoch(), askedMillis);
+            see(end.offset(), end.leaderEpoch(), asked);
         }
     }
 
@@ -73,7 +78,7 @@ final class SourceWindows {
         Span span = spanOf(offset);
         if (span == null) {
             if (ends.firstWith(readUntil - 1, leaderEpoch).isEmpty()) {
-                see(readUntil, leaderEpoch, WatermarkRule.NONE);
+                see(readUntil, leaderEpoch, null);
             }
             if (!isSearching) {
                 resolve(offset, leaderEpoch, readUntil);
@@ -97,10 +102,9 @@ final class SourceWindows {
         return lastUsed;
     }
 
-    private void see(long endOffset, int leaderEpoch, long askedMillis) {
+    private void see(long endOffset, int leaderEpoch, @Nullable Reading asked) {
         long poll = needsCuts ? order.cuts().askSoon() : NO_POLL;
-        ends.add(new SeenEnds.End(
-                endOffset, leaderEpoch, askedMillis, order.clock().nowMillis(), poll));
+        ends.add(new SeenEnds.End(endOffset, leaderEpoch, asked, order.answered(), poll));
     }
 
     private void resolve(long offset, int leaderEpoch, long readUntil) {
@@ -109,30 +113,45 @@ final class SourceWindows {
         if (needsCuts && found == null) {
             return;
         }
-        long cutMillis = found == null ? end.answeredMillis() : Math.max(end.answeredMillis(), found.answeredMillis());
-        RecordWindow own = ownWindow(offset, leaderEpoch, end, cutMillis, found == null ? TableCut.NONE : found.cut());
+        Reading last = found == null
+                        || found.answered().progressMillis() < end.answered().progressMillis()
+                ? end.answered()
+                : found.answered();
+        Optional<Reading> lacked = offset >= forgottenBefore ? ends.lastWithout(offset, leaderEpoch) : Optional.empty();
+        RecordWindow own = ownWindow(offset, lacked, end.answered(), last, found == null ? TableCut.NONE : found.cut());
         long untilOffset = Math.min(readUntil, end.offset());
         if (!own.isGap()) {
             add(offset, untilOffset, own);
             return;
         }
         isSearching = true;
-        TickSearch.run(
-                order.ticks(), partition, offset, leaderEpoch, ticksCountFrom.applyAsLong(offset), lastPage, near -> {
-                    isSearching = false;
-                    lastPage = near.page();
-                    TickWindow ticks =
-                            new TickWindow(near.ticks(), partition, offset, leaderEpoch, order.clockAheadMillis());
-                    RecordWindow window = ticks.narrow(own, cutMillis, needsCuts);
-                    order.coverage()
-                            .saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
-                    add(offset, Math.min(untilOffset, ticks.untilOffset()), window);
-                    order.wake().run();
-                });
+        Runnable search = () -> search(offset, leaderEpoch, untilOffset, own, last.progressMillis());
+        if (lacked.filter(it -> last.moment().nanos() - it.moment().nanos() <= PROMPT_NANOS)
+                .isPresent()) {
+            // Either the machine's time of day was set, or it was suspended. Ticks show which, and the one with this
+            // record may be yet to come.
+            order.loop().schedule(PROMPT_NANOS, search);
+        } else {
+            search.run();
+        }
     }
 
-    private RecordWindow ownWindow(long offset, int leaderEpoch, SeenEnds.End end, long cutMillis, TableCut cut) {
-        long afterMillis = offset >= forgottenBefore ? ends.lackedMillis(offset, leaderEpoch) : WatermarkRule.NONE;
+    private void search(long offset, int leaderEpoch, long untilOffset, RecordWindow own, long cutMillis) {
+        long fromMillis = ticksCountFrom.applyAsLong(offset);
+        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, fromMillis, lastPage, near -> {
+            isSearching = false;
+            lastPage = near.page();
+            TickWindow ticks = new TickWindow(near.ticks(), partition, offset, leaderEpoch, order.clockAheadMillis());
+            RecordWindow window = ticks.narrow(own, cutMillis, needsCuts);
+            order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
+            add(offset, Math.min(untilOffset, ticks.untilOffset()), window);
+            order.wake().run();
+        });
+    }
+
+    /** @param last when it had both the record and the cut */
+    private RecordWindow ownWindow(long offset, Optional<Reading> lacked, Reading had, Reading last, TableCut cut) {
+        long afterMillis = lacked.map(Reading::progressMillis).orElse(WatermarkRule.NONE);
         if (afterMillis == WatermarkRule.NONE && offset >= position.getAsLong()) {
             afterMillis = inheritedMillis.getAsLong();
         }
@@ -143,8 +162,10 @@ final class SourceWindows {
             afterMillis = Math.max(afterMillis, earlier.getValue().window().afterMillis());
             cutBefore = cutBefore.laterOf(earlier.getValue().window().cutBefore());
         }
-        boolean isGap = !TickWindow.isPrompt(afterMillis, cutMillis);
-        return new RecordWindow(afterMillis, end.answeredMillis(), isGap, cutBefore, cut);
+        boolean isPrompt = TickWindow.isPrompt(afterMillis, last.progressMillis())
+                || lacked.filter(it -> !last.moment().mayBeLaterThan(it.moment(), PROMPT_NANOS))
+                        .isPresent();
+        return new RecordWindow(afterMillis, had.progressMillis(), !isPrompt, cutBefore, cut);
     }
 
     private void add(long offset, long untilOffset, RecordWindow window) {

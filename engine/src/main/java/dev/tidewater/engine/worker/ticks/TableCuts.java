@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.ticks;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.time.ProgressClock;
@@ -25,10 +26,10 @@ public final class TableCuts {
     /**
      * What a series of polls found.
      *
-     * @param answeredMillis when the first of them ended
+     * @param answered when the first of them ended
      * @param known also has, as earlier polls found them, the tables that these left out
      */
-    record Found(TableCut cut, long answeredMillis, TableCut known) {
+    record Found(TableCut cut, Reading answered, TableCut known) {
         int bytes() {
             return BYTES_PER_ENTRY
                     + known.tables().stream()
@@ -106,13 +107,13 @@ public final class TableCuts {
             return;
         }
         TableCut known = last == null ? cut : cut.orElse(last.getValue().known());
-        Found found = new Found(cut, clock.nowMillis(), known);
+        Found found = new Found(cut, new Reading(clock.nowMillis(), Moment.now(loop)), known);
         byPoll.put(poll, found);
-        byMillis.put(found.answeredMillis(), found);
+        byMillis.put(found.answered().progressMillis(), found);
         bytes += found.bytes();
         while (bytes > MAX_BYTES && byPoll.size() > 1) {
             Found oldest = byPoll.pollFirstEntry().getValue();
-            byMillis.remove(oldest.answeredMillis(), oldest);
+            byMillis.remove(oldest.answered().progressMillis(), oldest);
             bytes -= oldest.bytes();
         }
     }

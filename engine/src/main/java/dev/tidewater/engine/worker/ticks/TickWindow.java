@@ -87,10 +87,12 @@ final class TickWindow {
         return Math.abs(one.clockAheadMillis() - other.clockAheadMillis());
     }
 
+    /** It goes by the time of day, which no leap has a part in. */
     private boolean followsALackPromptly(Tick tick) {
         for (Tick earlier : lacking) {
-            if (earlier.askedMillis() <= tick.answeredMillis()
-                    && isPrompt(earlier.askedMillis(), tick.answeredMillis() + doubtBetween(earlier, tick))) {
+            long widthMillis = (tick.answeredMillis() - tick.clockAheadMillis())
+                    - (earlier.askedMillis() - earlier.clockAheadMillis());
+            if (widthMillis >= 0 && widthMillis <= SourceTime.PROMPT_MILLIS) {
                 return true;
             }
         }

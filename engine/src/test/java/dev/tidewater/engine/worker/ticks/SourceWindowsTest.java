@@ -36,6 +36,19 @@ class SourceWindowsTest extends TickedJob {
     }
 
     @Test
+    void aLeapOfTheProgressClockMakesNoGapForIt() {
+        confirm();
+        send(TABLE);
+        send(INPUT);
+        order.clock().observe(86_000);
+
+        RecordWindow window = find(0);
+
+        assertThat(window.isGap()).isFalse();
+        assertThat(changesIn(window.cut())).isOne();
+    }
+
+    @Test
     void aRangeThatStandsStillNeedsNoController() {
         confirm();
         for (int step = 0; step < 4_000; step++) {
@@ -240,8 +253,8 @@ class SourceWindowsTest extends TickedJob {
     }
 
     private void confirm() {
-        long askedMillis = order.clock().passedEverywhereMillis();
-        log.confirmPosition(INPUT, end -> windows.onConfirmed(((Result.Ok<Position>) end).value(), askedMillis));
+        Reading asked = order.asking();
+        log.confirmPosition(INPUT, end -> windows.onConfirmed(((Result.Ok<Position>) end).value(), asked));
         pass(1);
     }
 
