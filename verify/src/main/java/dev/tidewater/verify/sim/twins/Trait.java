@@ -42,6 +42,7 @@ public enum Trait {
                 switch (this) {
                     case LOOKUP_BY_A_TIMER -> "KN4b";
 
+
                     default -> null;
                 });
     }
