@@ -8,4 +8,4 @@ Found by the simulator: `STOPPED_JOINS` seeds 79 and 129, which fail on 9d552cb6
 
 **Fix.** The stream counts as begun only if all ranges of some partition are past its start.
 
-**Test.** `RestoredJoinTest.andThatOfASplitStreamAtLevel0`.
+**Test.** `RestoredJoinTest.aStreamHasNotBegunIfOnlySomeRangesOfAPartitionArePastItsStart`.

@@ -2,9 +2,11 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
@@ -15,8 +17,9 @@ import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** A job with a plain join starts from a savepoint. Each result is the row that an event saw, or 0. */
@@ -81,25 +84,6 @@ class RestoredJoinTest extends StagedRows {
         assertHealthyWith(1L);
     }
 
-    /** Such a savepoint does not say whether the stream had begun, and one of its ranges stands behind the other's records. */
-    @Test
-    void andThatOfASplitStreamAtLevel0() {
-        cluster.pinFeatureLevel(0);
-        startOneWorker();
-        operator.client().command(new Command.Split(Optional.of("p1")), _ -> {});
-        pass(10);
-        List<String> keys = IntStream.range(0, 20).mapToObj(i -> "k" + i).toList();
-        keys.forEach(key -> write(INPUT, key, 0, nowMillis() - DAY_MILLIS));
-        keys.forEach(key -> setRow(key, 1));
-        restart(cluster.workers());
-        pass(20);
-        SavepointId saved = saveAndLoseTheJob();
-        cluster.unpinFeatureLevel();
-        restore(saved, false);
-
-        assertThat(counts()).hasSize(keys.size()).containsOnly(1L);
-    }
-
     @Test
     void aStreamThatHadBeenQuietStillSeesTheRowsOfItsTime() {
         setRow("ann", 1);
@@ -158,17 +142,50 @@ class RestoredJoinTest extends StagedRows {
         assertHealthyWith(1L);
     }
 
+    /** A range that waits for its table stands at its own first record, which may lie behind another range's. */
+    @Test
+    void aStreamHasNotBegunIfOnlySomeRangesOfAPartitionArePastItsStart() throws IOException {
+        setRow("other", 1);
+        setRow("ann", 1);
+        write(INPUT, "ann", 0, nowMillis() - DAY_MILLIS);
+        write(INPUT, "ann", 0, nowMillis() - DAY_MILLIS);
+        cluster.ensureWorkers(1);
+        operator.watch();
+        int half = Keys.HASH_LIMIT / 2;
+
+        SavepointId saved = importWith(
+                1,
+                partition -> List.of(
+                        Checkpoint.empty(new Epoch(0), new Range(partition, new Slice(0, half)), 0),
+                        Checkpoint.empty(
+                                new Epoch(0),
+                                new Range(partition, new Slice(half, Keys.HASH_LIMIT)),
+                                cluster.job().stages().get(partition).isInternal() ? 0 : 1)));
+
+        cluster.startFrom(
+                new Origin(saved, JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).onTheSameInput());
+        cluster.machines().forEach(cluster::boot);
+        rescaleToOne();
+
+        assertThat(counts()).containsOnly(1L);
+    }
+
     private SavepointId importNothing() throws IOException {
+        return importWith(2, partition -> List.of(Checkpoint.empty(new Epoch(0), Range.whole(partition), 0)));
+    }
+
+    private SavepointId importWith(int tablePartitions, IntFunction<List<Checkpoint>> partsOf) throws IOException {
         List<Savepoint.Input> inputs = cluster.job().stages().stream()
                 .map(stage -> new Savepoint.Input(
                         stage.name(),
                         stage.input(),
                         stage.isInternal(),
-                        stage.input().equals(ROWS) ? 2 : 1))
+                        stage.input().equals(ROWS) ? tablePartitions : 1))
                 .toList();
         List<Checkpoint> parts = IntStream.range(
                         0, inputs.stream().mapToInt(Savepoint.Input::partitions).sum())
-                .mapToObj(partition -> Checkpoint.empty(new Epoch(0), Range.whole(partition), 0))
+                .mapToObj(partsOf)
+                .flatMap(List::stream)
                 .toList();
         SavepointId id = new SavepointId("imported");
         new Catalog(cluster.store().connect("operator"))
