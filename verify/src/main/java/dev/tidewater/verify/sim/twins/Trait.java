@@ -42,7 +42,6 @@ public enum Trait {
                 switch (this) {
                     case LOOKUP_BY_A_TIMER -> "KN4b";
 
-
                     default -> null;
                 });
     }
