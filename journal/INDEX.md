@@ -456,6 +456,7 @@
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
 - [KN12. Some results depend on timing](bugs/bug-KN12-results-that-depend-on-timing.md)
+- [KN12a. A correction that has waited can show later ones too](bugs/bug-KN12a-corrections-that-show-later-records.md)
 - [KN1a. A `join` does not notice every late delivery](bugs/bug-KN1a-delivery-later-than-rows-are-kept.md)
 - [KN2. A pause changed a `join`'s answers if events had old timestamps](bugs/bug-KN2-old-stamps-in-a-backlog.md)
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
@@ -622,6 +623,8 @@
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
 - [TA4. `import --start latest` replayed a topic onto imported counts](bugs/bug-TA4-latest-replays-onto-imported-state.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
+- [TA5. A JSON tree as a key has one state for each order of its fields](bugs/bug-TA5-json-trees-as-keys.md)
+- [TA6. The manual's way to re-key a stage dropped its watermarks](bugs/bug-TA6-rekeying-drops-watermarks.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
 - [TB2. The way out of a blocked `joinAsOf` table blocked again](bugs/bug-TB2-way-out-blocks-again.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
@@ -660,6 +663,7 @@
 - [TK12. A table from `asTable()` lost a late change for good](bugs/bug-TK12-late-change-of-as-table.md)
 - [TK13. A read by name left out which case of a sealed interface a value is](bugs/bug-TK13-case-of-a-sealed-interface.md)
 - [TK14. After two joins in a row, a third join's whole backlog was joined with nothing](bugs/bug-TK14-a-table-waits-for-a-stream.md)
+- [TK2. A split stream that had not begun seems to have begun](bugs/bug-TK2-a-split-stream-seems-to-have-begun.md)
 - [TK2. With `Partitioner.NONE`, one key's requests to a service ran together and out of order](bugs/bug-TK2-requests-out-of-order-without-a-partitioner.md)
 - [TK3. `JsonCodec` committed `null`, which it could not read](bugs/bug-TK3-json-null.md)
 - [TK4. `JsonCodec` wrote `{}` for a value whose fields it could not see](bugs/bug-TK4-json-without-its-fields.md)

@@ -1,10 +1,9 @@
 package dev.tidewater.testkit;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -15,6 +14,7 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.OneSchemaKeys;
 import dev.tidewater.codecs.RegistryCodec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.List;
@@ -61,7 +61,8 @@ class KeySpellingsTest {
 
     @Test
     void soDoesOneThatIsReadAsATree() {
-        List<Long> totals = totalsOf(JsonCodec.of(JsonNode.class), JSON.encode(METER), Codecs.STRING.encode("{\"unit\":2,\"site\":1}"));
+        List<Long> totals = totalsOf(
+                JsonCodec.of(JsonNode.class), JSON.encode(METER), Codecs.STRING.encode("{\"unit\":2,\"site\":1}"));
 
         KnownBug.expectFailure("TA5", "[10L, 10L]", () -> assertThat(totals).containsExactly(10L, 20L));
     }

@@ -1,7 +1,5 @@
 package dev.tidewater.testkit;
 
-import java.util.stream.IntStream;
-import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,12 +26,14 @@ import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.codecs.JsonCodec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -299,7 +299,8 @@ class RekeyedStageTest {
     void eachOfThemAddsOneRecord() {
         List<Long> corrections = correctionsOfTwoSpellings();
 
-        KnownBug.expectFailure("KN12a", "duplicate", () -> assertThat(corrections).doesNotHaveDuplicates());
+        KnownBug.expectFailure(
+                "KN12a", "duplicate", () -> assertThat(corrections).doesNotHaveDuplicates());
     }
 
     /** Both spellings are late in their own partitions, and a third partition keeps their window open. */
@@ -307,9 +308,10 @@ class RekeyedStageTest {
         harness = JobHarness.start(
                 () -> {
                     Pipeline pipeline = new Pipeline();
-                    pipeline.from(reading().eventTime(EventTime.<Long>ofRecords(Duration.ZERO)
-                                    .allowingLateness(Duration.ofSeconds(10))
-                                    .lateTo("late")))
+                    pipeline.from(reading()
+                                    .eventTime(EventTime.<Long>ofRecords(Duration.ZERO)
+                                            .allowingLateness(Duration.ofSeconds(10))
+                                            .lateTo("late")))
                             .filter(value -> value > 0)
                             .byKey()
                             .window(Windows.tumbling(Duration.ofMillis(100)))
@@ -322,7 +324,9 @@ class RekeyedStageTest {
                 Disruption.NONE,
                 3);
         readings = harness.input("readings", Codecs.STRING, Codecs.LONG);
-        List<String> spellings = IntStream.range(0, 3).mapToObj(partition -> spellingIn(partition, 3)).toList();
+        List<String> spellings = IntStream.range(0, 3)
+                .mapToObj(partition -> spellingIn(partition, 3))
+                .toList();
         readings.send(spellings.get(2), 1L, 10);
         readings.send(spellings.get(0), 0L, 300).send(spellings.get(0), 0L, 300).send(spellings.get(1), 0L, 300);
         readings.send(spellings.get(0), 1L, 20).send(spellings.get(1), 10L, 20).send(spellings.get(0), 100L, 20);

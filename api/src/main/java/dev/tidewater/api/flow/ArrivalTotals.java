@@ -61,7 +61,9 @@ final class ArrivalTotals<A> {
 
     /** Says that the held records may get their turns in another order than the total has them. */
     void onOvertaken(long window, Context context) {
-        of(window, context).ifPresent(total -> store(window, new Total<>(total.value(), true, total.isTaken(), total.held()), context));
+        of(window, context)
+                .ifPresent(total ->
+                        store(window, new Total<>(total.value(), true, total.isTaken(), total.held()), context));
     }
 
     /** @param isTaken whether the window takes the total in place of the record */

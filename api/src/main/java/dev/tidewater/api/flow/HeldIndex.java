@@ -72,7 +72,10 @@ final class HeldIndex<V> {
     boolean hasSeveralOrigins(long window, Context context) {
         byte[] from = keyOf(window, 0, 0, Long.MIN_VALUE);
         byte[] until = keyOf(window, -1, -1, Long.MAX_VALUE);
-        return !entries(context).scan(from, until).first().map(this::originOf)
+        return !entries(context)
+                .scan(from, until)
+                .first()
+                .map(this::originOf)
                 .equals(entries(context).scan(from, until).descending().first().map(this::originOf));
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.testkit.flow;
 
-import dev.tidewater.engine.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -14,6 +13,7 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.WindowUpdate;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.api.spi.StoredFormats;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
