@@ -29,7 +29,9 @@ public final class MeterTotals implements JobProvider {
         Stage.Builder<Meter, String> stage =
                 Job.reading(parameters.text("in", "meters"), JsonCodec.of(Meter.class), Codecs.STRING);
         if (parameters.text("timers", "no").equals("yes")) {
-            stage.eventTime(EventTime.ofRecords(Duration.ZERO)).onTimer((_, _, _) -> {});
+            // Its topic may have been made for the version with no event time, and so have no limit on timestamps.
+            EventTime<String> time = EventTime.<String>ofRecords(Duration.ZERO).allowingFutureTimes();
+            stage.eventTime(time).onTimer((_, _, _) -> {});
         }
         return stage.keeping(TOTAL)
                 .answering((_, state) -> ("" + state.state(TOTAL).get()).getBytes(StandardCharsets.UTF_8))
