@@ -15,6 +15,7 @@ The first version blocked an input that had grown and has no event time, since s
 
 **Where it does not apply.**
 - In a join by stamps or with no answer. An event that was held up must get the row of its time there, whatever came before it.
+- In a gap, and so in any backlog below feature level 3. See [TB6](bug-TB6-an-early-stamp-spoils-a-backlog.md).
 - To a backfill and to what a timer emits, whose stamps do not say when they were sent. Nor to events that a broker has stamped, whose stamps are their arrival.
 
-**Test.** `JoinOrderTest.byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow` and `byArrivalAKeyInAGapDoesNotGoBackToAnEarlierRow` failed before. `JoinOrderBehindAStageTest` has the cases behind a `keyBy`.
+**Test.** `JoinOrderTest.byArrivalNoBatchOfALingeringSenderGoesBackToAnEarlierRow` and `byArrivalAKeyInABacklogDoesNotGoBackToAnEarlierRow` failed before. `JoinOrderBehindAStageTest` has the cases behind a `keyBy`.

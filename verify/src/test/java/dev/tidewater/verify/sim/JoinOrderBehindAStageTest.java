@@ -91,21 +91,22 @@ class JoinOrderBehindAStageTest extends StagedJoin {
         assertThat(laterResults()).hasSize(80).isSorted();
     }
 
-    /** No node runs, and the first event is known to be stamped too early, so it sees every change that may have come before it. */
+    /** The first event of the backlog is stamped too early, so it sees the change that may have come before it. */
     @Test
     void whatOneSendersEventSeesBindsItsOwnLaterEventsAndNoOthers() {
         order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
         produce(ROWS, 1, 0);
         produce(INPUT, 0, 0);
         pass(5);
-        cluster.machines().forEach(Machine::kill);
+        cluster.workers().forEach(Machine::kill);
         pass(1);
         produce(INPUT, 0, 8_000);
         send("another", "0");
         produce(INPUT, 0, 0);
-        pass(2);
+        world.timeline().runFor(5 * Timeline.MILLIS);
         produce(ROWS, 2, 0);
-        cluster.machines().forEach(cluster::boot);
+        pass(2);
+        cluster.workers().forEach(cluster::boot);
         pass(60);
 
         assertHealthyWith(1L, 2L, 1L, 2L);

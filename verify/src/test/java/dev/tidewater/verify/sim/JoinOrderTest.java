@@ -193,7 +193,7 @@ class JoinOrderTest extends StagedJoin {
     /** The first event is known to be stamped too early, so it sees every change that may have come before it. */
     @ParameterizedTest
     @CsvSource({"ARRIVAL, 2", "STAMPS, 1"})
-    void byArrivalAKeyInAGapDoesNotGoBackToAnEarlierRow(JoinOrder answer, long row) {
+    void inAGapAnEarlyStampGivesNoSoundEventALaterRow(JoinOrder answer, long row) {
         order(new Remedy.OrderJoin("joined", answer));
         List<Runnable> resumptions = cluster.machines().stream()
                 .map(machine -> machine.loop().pause())
@@ -204,6 +204,25 @@ class JoinOrderTest extends StagedJoin {
         pass(1);
         produce(ROWS, 2, 0);
         resumptions.forEach(Runnable::run);
+        pass(30);
+
+        assertHealthyWith(row, 1L);
+    }
+
+    /** The change is in the window of both events, and only the first has a stamp that cannot be true. */
+    @ParameterizedTest
+    @CsvSource({"ARRIVAL, 2", "STAMPS, 1"})
+    void byArrivalAKeyInABacklogDoesNotGoBackToAnEarlierRow(JoinOrder answer, long row) {
+        order(new Remedy.OrderJoin("joined", answer));
+        Runnable resume = worker().loop().pause();
+        pass(1);
+        produce(INPUT, 0, 5_000);
+        produce(INPUT, 0, 0);
+        world.timeline().runFor(5 * MILLIS);
+        produce(ROWS, 2, 0);
+        pass(1);
+        produce(ROWS, 3, 0);
+        resume.run();
         pass(30);
 
         assertHealthyWith(row, row);

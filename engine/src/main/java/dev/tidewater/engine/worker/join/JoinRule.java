@@ -64,9 +64,13 @@ final class JoinRule {
         return keptUntilMillis(row.replacedMillis(), row.stamper());
     }
 
-    /** Whether the events that arrive after this one must see every change that it sees. By stamps they need not, and a broker's stamps see to it. */
+    /**
+     * Whether the events that arrive after this one must see every change that it sees. By stamps they need not, and a broker's stamps see to it.
+     * In a gap an early stamp gets the row of the gap's end, which must not be forced on the sound events behind it.
+     */
     boolean bindsLaterEvents(SourceTime event) {
         return goesBy(JoinOrder.ARRIVAL)
+                && event.isPrompt()
                 && (event.stamper() == Stamper.SENDER || event.stamper() == Stamper.HELD_UP)
                 && !isBackfill(event);
     }
