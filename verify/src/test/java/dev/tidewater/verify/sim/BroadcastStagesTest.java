@@ -12,6 +12,9 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
+import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -123,6 +126,49 @@ class BroadcastStagesTest {
 
         assertThat(job.problems()).isEmpty();
         assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);
+    }
+
+    /** The pause is too short for a failover, which would tell the worker everything afresh. */
+    @Test
+    void aRunningWorkerTakesTurnsOnceTheLevelHasRisen() {
+        Staged job = new Staged(Shape.KEY_BY);
+        job.cluster.pinFeatureLevel(2);
+        onTwoPartitions(job).order(new Remedy.RaiseFeatureLevel(Optional.of(3)));
+        job.pass(30);
+
+        Runnable wake = job.begin(StagedPrices.Outage.PAUSE);
+        job.world.timeline().runFor(100 * Timeline.MILLIS);
+        IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
+        job.world.timeline().runFor(500 * Timeline.MILLIS);
+        job.produce(StagedJoin.ROWS, 2, 0);
+        IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
+        wake.run();
+        job.pass(20);
+
+        assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);
+    }
+
+    @Test
+    void andItsRangesAreCutAgainBetweenKeyGroups() {
+        Staged job = new Staged(Shape.KEY_BY);
+        job.cluster.pinFeatureLevel(2);
+        onTwoPartitions(job).cluster.ensureWorkers(3);
+        job.pass(10);
+        job.operator.client().command(new Command.Rescale(3), _ -> {});
+        job.pass(20);
+        assertThat(lookupsCutAKeyGroup(job)).isTrue();
+
+        job.order(new Remedy.RaiseFeatureLevel(Optional.of(3)));
+        job.pass(30);
+
+        assertThat(lookupsCutAKeyGroup(job)).isFalse();
+    }
+
+    /** The input has the first two partitions. */
+    private static boolean lookupsCutAKeyGroup(Staged job) {
+        return job.operator.status().orElseThrow().ranges().stream()
+                .map(RangeStatus::range)
+                .anyMatch(range -> range.partition() >= 2 && KeyGroups.isCutBy(range.slice()));
     }
 
     @Test

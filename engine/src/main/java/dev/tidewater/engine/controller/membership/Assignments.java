@@ -164,6 +164,7 @@ public final class Assignments {
                         InputState::growths,
                         InputState::countsKnownUpTo,
                         InputState::countUsedByAll,
+                        InputState::takesTurns,
                         InputState::preloads)
                 .anyMatch(part -> !part.apply(before).equals(part.apply(after)));
     }

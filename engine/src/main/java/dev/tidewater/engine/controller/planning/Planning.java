@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Verdict;
@@ -18,6 +19,7 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the three causes of a plan to {@link Plans}, and is all that the rest of the leader sees of them. */
 public final class Planning {
@@ -29,8 +31,8 @@ public final class Planning {
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
 
-    /** This leader's own plans cut none, so it looks only until it finds none. */
-    private boolean mayCutKeyGroups = true;
+    /** Under this layout no range cut a key group that must stay whole. This leader's plans cut none, but another layout may ask for more. */
+    private @Nullable JobTopology alignedFor;
 
     /** @param fence ends a worker's term, for a reason */
     public Planning(
@@ -59,8 +61,9 @@ public final class Planning {
     /** Plans for the workers that have failed, stopped or joined. */
     public void tick() {
         joinsAndLeaves.tick();
-        if (mayCutKeyGroups && state.layout().has(Feature.ALIGNED_JOINS)) {
-            mayCutKeyGroups = plans.proposer().cutsKeyGroups();
+        JobTopology layout = state.layout();
+        if (!layout.equals(alignedFor) && layout.has(Feature.ALIGNED_JOINS)) {
+            alignedFor = plans.proposer().cutsKeyGroups() ? null : layout;
             plans.enactWhenIntroduced(plans.proposer()::alignKeyGroups);
         }
     }
