@@ -138,10 +138,13 @@ class BroadcastStagesTest {
 
         Runnable wake = job.begin(StagedPrices.Outage.PAUSE);
         job.world.timeline().runFor(100 * Timeline.MILLIS);
+        // These keep the second partition's first event behind both of the other's.
+        IntStream.range(0, 20_000).forEach(_ -> sendThrough(job, 1, "tick"));
         IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
         job.world.timeline().runFor(500 * Timeline.MILLIS);
         job.produce(StagedJoin.ROWS, 2, 0);
         IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
+        job.world.timeline().runFor(300 * Timeline.MILLIS);
         wake.run();
         job.pass(20);
 
@@ -150,9 +153,16 @@ class BroadcastStagesTest {
 
     @Test
     void andItsRangesAreCutAgainBetweenKeyGroups() {
-        Staged job = new Staged(Shape.KEY_BY);
+        // A stage with event time would have had whole key groups already.
+        Pipeline pipeline = new Pipeline();
+        rekeyed(pipeline.from(Job.reading(StagedCounts.INPUT, Codecs.STRING, Codecs.STRING)))
+                .reduce("latest", (_, later) -> later)
+                .join(StagedPrices.PRICES, _ -> "key", (_, row) -> StagedPrices.priceOf(row))
+                .to(StagedCounts.COUNTS);
+        StagedPrices job = new StagedPrices(pipeline.job()) {};
         job.cluster.pinFeatureLevel(2);
-        onTwoPartitions(job).cluster.ensureWorkers(3);
+        job.startOneWorker();
+        job.cluster.ensureWorkers(3);
         job.pass(10);
         job.operator.client().command(new Command.Rescale(3), _ -> {});
         job.pass(20);
@@ -164,11 +174,11 @@ class BroadcastStagesTest {
         assertThat(lookupsCutAKeyGroup(job)).isFalse();
     }
 
-    /** The input has the first two partitions. */
-    private static boolean lookupsCutAKeyGroup(Staged job) {
+    /** The input has the first partition. */
+    private static boolean lookupsCutAKeyGroup(StagedPrices job) {
         return job.operator.status().orElseThrow().ranges().stream()
                 .map(RangeStatus::range)
-                .anyMatch(range -> range.partition() >= 2 && KeyGroups.isCutBy(range.slice()));
+                .anyMatch(range -> range.partition() > 0 && KeyGroups.isCutBy(range.slice()));
     }
 
     @Test
