@@ -63,7 +63,7 @@ The five planted bugs of the first version are still caught. The check also foun
 - The raise of the level was taken to reach all nodes at once. A paused worker hears of it only when it wakes.
 - With sound senders, a lookup in a gap was held to one second even if a node's clock was wrong. A job cannot tell its own clock's error from its senders', and allows for either.
 
-A second reader accepted the last three changes.
+A second reader accepted the last three changes. After them, a join was also allowed to count a held change by its timestamp if a node's clock has jumped, since the design keeps that rule for leaps.
 
 ## What it leaves out
 - A stream with late records grows only once, after a quiet second and under a leader's eyes. Otherwise [nobody can know](../../docs/guarantees.md#what-the-job-cannot-know) which records came first.

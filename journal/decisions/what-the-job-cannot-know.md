@@ -11,6 +11,8 @@ If the two runs differ only in what we do not look at, the case is a bug or a ch
 ## What the check found
 | remainder | bug | verdict |
 | --- | --- | --- |
+| A | [BV6a](../bugs/bug-BV6a-a-wrong-clock-that-nobody-saw.md), [KN2a](../bugs/bug-KN2a-arrival-in-a-backlog.md) | It stands where no node ran. Three other kinds of gap are choices. |
+| B | [KN1a](../bugs/bug-KN1a-delivery-later-than-rows-are-kept.md) | It stands. |
 | C | [TX4a](../bugs/bug-TX4a-another-writers-later-changes.md) | It stands, but the argument covered only half. |
 | D | [ER1](../bugs/bug-ER1-erasure-without-a-sound-mark.md), [LX3](../bugs/bug-LX3-keys-take-their-watermark-along.md) | It stands. Two more cases came under its name, and were fixed instead. |
 | F | [LX2](../bugs/bug-LX2-is-late-after-a-growth.md) | It stands. |
@@ -18,6 +20,17 @@ If the two runs differ only in what we do not look at, the case is a bug or a ch
 | G | [KN6](../bugs/bug-KN6-senders-that-cannot-send.md) | It stands. One of its three triggers could be narrowed. |
 | E | [KN12](../bugs/bug-KN12-results-that-depend-on-timing.md) | A choice. |
 | I | [E6](../bugs/bug-E6-lost-commits-results-arrive-late.md) | A choice. |
+
+**A.** With no node running, nothing in Kafka orders two topics: offsets are per partition, and a broker indexes records only by their own timestamps. So the two runs agree.
+But the job has gaps at other times too, and there the order could have been known. The design accepts each of them, and the manual lists them beside the rule.
+
+| gap | what it would take |
+| --- | --- |
+| From a savepoint until its restore, although the old job's controllers may have ticked on. | The new job would have to read another job's topic, while a savepoint is meant to need nothing else of its job. |
+| Ticks are lost or refused. | The job would have to stop until they are back, and lost ones never are. |
+| A node's clock leaps, for a `join`. | The join compares nodes' times. It would have to compare offsets, as a lookup does. |
+
+**B.** The job that keeps up has read the same in both runs, and any wait is a threshold that some sender exceeds. The old bug's other half, an event that is older than a swept deletion, could be known, and was fixed.
 
 **C.** The design's two runs are a held event and a slow sender who answers the change. They agree in the log and in every arrival, and PR86 demands the new row for the second. That settles an event whose arrival a node has seen.
 It does not settle the bug's own test, in which the event arrives before anybody can read again. A clock that newly goes wrong in a gap is excused there, so a job might go by each change's timestamp, and pass over the first writer's.

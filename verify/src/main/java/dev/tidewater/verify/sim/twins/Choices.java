@@ -59,7 +59,11 @@ final class Choices {
                         fault,
                         item.text(),
                         item.key(),
-                        row.orElse(Step.NO_ROW),
+                        permitted.changes().stream()
+                                .filter(change -> row.isPresent() && row.get().equals(change.value()))
+                                .findAny()
+                                .map(Sent::toString)
+                                .orElse(Step.NO_ROW),
                         permitted.rows().getFirst().orElse(Step.NO_ROW),
                         permitted.rows().getLast().orElse(Step.NO_ROW),
                         item.cause().latest()));

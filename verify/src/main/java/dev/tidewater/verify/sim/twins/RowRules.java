@@ -83,11 +83,15 @@ final class RowRules {
         }
         Gap doubt = gaps.around(event)
                 .orElse(new Gap(event.arrivalMillis() - 2 * WINDOW_MILLIS, event.arrivalMillis() + 2 * WINDOW_MILLIS));
+        // Two nodes' times prove no order across a leap of the job's clock, so the timestamps then decide.
+        boolean mayHaveLeapt = recipe.troubles() == Troubles.Kind.WRONG_CLOCKS;
         long latestMillis = Math.max(doubt.untilMillis(), event.arrivalMillis() + 2 * WINDOW_MILLIS);
         return permit(
                 changes,
                 change -> change.arrivalMillis() < event.arrivalMillis() && isSureIn(doubt, change, event),
-                change -> change.arrivalMillis() <= latestMillis || recipe.raisesLevel());
+                change -> change.arrivalMillis() <= latestMillis
+                        || recipe.raisesLevel()
+                        || (mayHaveLeapt && change.stampMillis() <= event.stampMillis()));
     }
 
     private long latestForLookup(Sent cause, boolean isDirect) {
