@@ -89,11 +89,24 @@ public final class JobHarness {
      * many records, and counts as one event to a {@link Disruption}. An event sees only the changes of a broadcast table that were sent before it.
      */
     public void atOnce(Runnable sends) {
-        change(() -> {
-            sends.run();
-            if (job.stages().stream().anyMatch(stage -> stage.tableLookup() != null)) {
-                cluster.loop().standStill(SourceTime.PROMPT_MILLIS + 1);
-            }
+        change(() -> gather(sends));
+    }
+
+    /**
+     * The job is stopped for a time, during which the action sends records. It then finds both that backlog and its overdue timers. As in
+     * production, the job's own timers in processing time fire after those records, in every stage.
+     */
+    public void stoppedFor(Duration duration, Runnable sends) {
+        if (gathering) {
+            throw new IllegalStateException("the job cannot be stopped within atOnce(...) or stoppedFor(...)");
+        }
+        if (duration.isNegative()) {
+            throw new IllegalArgumentException("a job cannot be stopped for " + duration);
+        }
+        long endMillis = nowMillis() + duration.toMillis();
+        change(endMillis, () -> {
+            gather(sends);
+            cluster.loop().setWallMillis(endMillis);
         });
     }
 
@@ -217,7 +230,19 @@ public final class JobHarness {
         hasWaitingEvents = !isChange;
     }
 
+    private void gather(Runnable sends) {
+        sends.run();
+        if (job.stages().stream().anyMatch(stage -> stage.tableLookup() != null)) {
+            cluster.loop().standStill(SourceTime.PROMPT_MILLIS + 1);
+        }
+    }
+
     private void change(Runnable change) {
+        change(nowMillis(), change);
+    }
+
+    /** @param restartMillis the time at which the worker that follows a crash begins */
+    private void change(long restartMillis, Runnable change) {
         if (gathering) {
             change.run();
             return;
@@ -225,7 +250,6 @@ public final class JobHarness {
         if (disruption == Disruption.MOVE) {
             cluster.move();
         }
-        long beforeMillis = nowMillis();
         gathering = true;
         try {
             change.run();
@@ -234,7 +258,7 @@ public final class JobHarness {
             hasWaitingEvents = false;
         }
         if (disruption == Disruption.CRASH) {
-            cluster.crashAtNextCommit(beforeMillis);
+            cluster.crashAtNextCommit(restartMillis);
         }
         cluster.settle();
     }

@@ -50,8 +50,6 @@ public enum Trait {
                     case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
                     case JOIN_WITH_HELD_CHANGES -> "KN1a";
 
-                    case TIMERS_IN_PROCESSING_TIME -> "RP7";
-
                     default -> null;
                 });
     }
