@@ -17,3 +17,4 @@ A test that is changed must stay as strict, and somebody who did not change it c
 | 98bafe0e9 | `LoadPolicyTest` | It has a new model of load, and new limits on shortfalls and harmful shrinks. | Stricter there, but weaker on rescales in a day: 6 instead of 0 for `QUARTER_HOURS`, 12 instead of 5 for `HALF_HOURLY_SURGE`, and 16 instead of 4 for `BATCHES`. That was accepted, since the policy must now follow within a minute. |
 | 98bafe0e9 | `AutoscalingTest` | While it was written, a slow release went from 7 workers in 25 s to 8 in 60 s, and from at most 9 to at most 10. A hot key was watched for 60 s instead of 100. | The first is weaker: the policy has 6 after 25 s. It is accepted, since the requirement is a minute. The other two pass as they first were, and have been put back. |
 | 29c7ed695 | `OutOfMemoryMarkIT` | It exhausts the real heap, and names the directory in three ways. | Stricter. |
+| de2cf6c52 | `MarkChecker`, `BroadcastBacklogTest` | The checker passes over a new kind of mark, which has no watermark. An expected failure becomes an assertion. | As strict. |
