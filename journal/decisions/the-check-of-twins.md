@@ -56,6 +56,16 @@ The commit 49b9ecd6e has this check and that engine, with some classes renamed. 
 The traits of KN4a, JX5, KN2a, KN1a, ER1, LX2, TW6, KN12 and RP7 fail there too. With all of these exempt, 192 ordinary seeds pass.
 The five planted bugs of the first version are still caught. The check also found [TW7](../bugs/bug-TW7-lookup-behind-a-join-that-starts-late.md), which nobody knew of.
 
+### What it found in the fixes, and what it missed
+| trait and seeds | in | what they showed |
+| --- | --- | --- |
+| `LOOKUP_BY_A_TIMER` 116, 124, 128 | 6a13ac9c2 | A late record behind an erasure missed a change that came before it, since a timer at its own old time released it. The exemption for KN4b hid that from ordinary seeds. |
+| `LOOKUP_WITH_WRONG_CLOCKS` 219 | 6a13ac9c2 | A worker's clock jumped inside a range's own window, which then counted as a gap. A slow sender missed a change in calm. |
+| `JOIN_WITH_HELD_CHANGES` 118 | a326e8976 | For ten seconds after an election, a backlog counted a change that had come after the event. |
+
+An outside test on real processes found two bugs in the cut of a growth that the twins had passed. They never paused the leader at a growth, and never grew twice by one in a backlog.
+The traits `PAUSED_LEADER_AT_THE_GROWTH` and `GROWTH_IN_TWO_STEPS` now do. On c70c38c55's cut they fail in 3 and 7 of their first 12 seeds.
+
 ### Wrong guesses
 - JX5 did not show in 48 seeds. A stage with event time has every read deny a growth, so the bug needs a stream without. It also needs records in the first half second, so scripts are now dense around a growth.
 - A topic that grew twice while no controller ran blocked the job. That was the check's operator, who named no numbers to `follow-input`, although the manual asks for them.

@@ -72,8 +72,12 @@ public final class Disturber {
             inflict(Disturbance.LATE_WORKERS);
         }
         twin.startWorkers();
+        boolean aimsAtTheGrowth = recipe.troubles().aimsAtTheGrowth();
+        if (aimsAtTheGrowth) {
+            troubles.besetGrowth(recipe.troubles());
+        }
         while (twin.nowMillis() < twin.script.endMillis()) {
-            if (recipe.troubles() != Troubles.Kind.NONE && !awaitsGrowth()) {
+            if (recipe.troubles() != Troubles.Kind.NONE && !aimsAtTheGrowth && !awaitsGrowth()) {
                 troubles.beginOne(recipe.troubles());
                 pass(dice.spread(10, 2_000));
             }

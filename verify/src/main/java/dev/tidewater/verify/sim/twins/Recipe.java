@@ -31,6 +31,7 @@ public record Recipe(
                 .findAny();
         return firstOf(
                 seed,
+                Optional.empty(),
                 recipe ->
                         wanted.stream().allMatch(recipe::has) && recipe.traits().noneMatch(Trait::isExempt));
     }
@@ -38,13 +39,15 @@ public record Recipe(
     /** It has this trait, and no other that is exempt. */
     public static Recipe ofSeed(long seed, Trait focus) {
         return firstOf(
-                seed, recipe -> focus.isIn(recipe) && recipe.traits().allMatch(it -> it == focus || !it.isExempt()));
+                seed,
+                focus.aimedTroubles(),
+                recipe -> focus.isIn(recipe) && recipe.traits().allMatch(it -> it == focus || !it.isExempt()));
     }
 
-    private static Recipe firstOf(long seed, Predicate<Recipe> isWanted) {
+    private static Recipe firstOf(long seed, Optional<Troubles.Kind> aimed, Predicate<Recipe> isWanted) {
         Dice dice = new Dice(~seed);
         Dice ofTroubles = new Dice(seed);
-        return Stream.generate(() -> drawAny(dice, Troubles.Kind.draw(ofTroubles)))
+        return Stream.generate(() -> drawAny(dice, aimed.orElseGet(() -> Troubles.Kind.draw(ofTroubles))))
                 .filter(Recipe::isCoherent)
                 .filter(isWanted)
                 .findFirst()
@@ -73,7 +76,11 @@ public record Recipe(
 
     /** One partition has no other to merge with, or to move keys to. */
     public int leastPartitions() {
-        return traffic.growth() == Traffic.Growth.USES_GAIN_ONE || Trait.LOOKUP_BEHIND_A_KEY_BY.isIn(this) ? 2 : 1;
+        return traffic.growth() == Traffic.Growth.USES_GAIN_ONE
+                        || troubles == Troubles.Kind.GROWTH_IN_TWO_STEPS
+                        || Trait.LOOKUP_BEHIND_A_KEY_BY.isIn(this)
+                ? 2
+                : 1;
     }
 
     boolean has(Step step) {
@@ -138,6 +145,7 @@ public record Recipe(
                 && (traffic.hasEventTime() || !(waitsForTheWatermark() || has(Step.EXPIRING_STATE)))
                 && (!traffic.hasLateRates() || has(Step.JOIN_AS_OF))
                 && !(troubles == Troubles.Kind.WRONG_CLOCKS && has(Step.WATCHDOG))
+                && !(troubles.aimsAtTheGrowth() && (hasLateWorkers || traffic.growth() != Traffic.Growth.USES_DOUBLE))
                 && !(raisesLevel && traits().anyMatch(Trait::needsTheLatestLevel));
     }
 

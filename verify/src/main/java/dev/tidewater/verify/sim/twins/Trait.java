@@ -31,7 +31,9 @@ public enum Trait {
     LEVEL_RAISED_MIDWAY,
     NODES_THAT_STALL,
     NODES_WITH_WRONG_CLOCKS,
-    LOST_TICKS;
+    LOST_TICKS,
+    PAUSED_LEADER_AT_THE_GROWTH,
+    GROWTH_IN_TWO_STEPS;
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
@@ -49,6 +51,10 @@ public enum Trait {
 
                     case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
                     case JOIN_WITH_HELD_CHANGES -> "KN1a";
+
+                    case PAUSED_LEADER_AT_THE_GROWTH -> "TB3";
+
+                    case GROWTH_IN_TWO_STEPS -> "TB4";
 
                     default -> null;
                 });
@@ -69,6 +75,15 @@ public enum Trait {
                     LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION,
                     TIMERS_IN_PROCESSING_TIME -> true;
             default -> false;
+        };
+    }
+
+    /** The troubles that a recipe gets only if it is drawn for this trait. */
+    Optional<Troubles.Kind> aimedTroubles() {
+        return switch (this) {
+            case PAUSED_LEADER_AT_THE_GROWTH -> Optional.of(Troubles.Kind.PAUSED_LEADER_AT_THE_GROWTH);
+            case GROWTH_IN_TWO_STEPS -> Optional.of(Troubles.Kind.GROWTH_IN_TWO_STEPS);
+            default -> Optional.empty();
         };
     }
 
@@ -111,6 +126,10 @@ public enum Trait {
             case TIMERS_IN_PROCESSING_TIME -> recipe.has(Step.WATCHDOG);
             case NODES_THAT_STALL -> recipe.troubles() == Troubles.Kind.STALLS && recipe.goesByArrival();
             case NODES_WITH_WRONG_CLOCKS -> recipe.troubles() == Troubles.Kind.WRONG_CLOCKS && recipe.goesByArrival();
+            case PAUSED_LEADER_AT_THE_GROWTH ->
+                recipe.troubles() == Troubles.Kind.PAUSED_LEADER_AT_THE_GROWTH && traffic.hasLateUses();
+            case GROWTH_IN_TWO_STEPS ->
+                recipe.troubles() == Troubles.Kind.GROWTH_IN_TWO_STEPS && traffic.hasEventTime();
             case LOST_TICKS -> recipe.troubles() == Troubles.Kind.LOST_TICKS;
             case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && recipe.goesByArrival();
         };

@@ -19,7 +19,16 @@ final class Troubles {
         /** The time of day jumps on one node or another. */
         WRONG_CLOCKS,
         /** The topic of ticks loses records or is out of reach, so any time may be a gap. */
-        LOST_TICKS;
+        LOST_TICKS,
+        /** The workers are down at the script's growth, and the leader is paused, so that only the standby sees it. */
+        PAUSED_LEADER_AT_THE_GROWTH,
+        /** The workers are down at the script's growth from two partitions to four, which has three for a moment in which nothing is sent. */
+        GROWTH_IN_TWO_STEPS;
+
+        /** These are never drawn by chance, since few recipes can have them. */
+        boolean aimsAtTheGrowth() {
+            return this == PAUSED_LEADER_AT_THE_GROWTH || this == GROWTH_IN_TWO_STEPS;
+        }
 
         static Kind draw(Dice dice) {
             return dice.chance(0.6) ? NONE : dice.pick(List.of(STALLS, STALLS, WRONG_CLOCKS, LOST_TICKS));
@@ -40,7 +49,8 @@ final class Troubles {
     /** Begins one, which ends by itself within seconds. A wrong clock stays until its node restarts. */
     void beginOne(Kind kind) {
         Disturbance disturbance = switch (kind) {
-            case NONE -> throw new IllegalArgumentException("the recipe has no troubles");
+            case NONE, PAUSED_LEADER_AT_THE_GROWTH, GROWTH_IN_TWO_STEPS ->
+                throw new IllegalArgumentException(kind + " does not recur");
             case STALLS -> dice.pick(List.of(Disturbance.PAUSE, Disturbance.ONE_CONTROLLER_DOWN, Disturbance.ELECTION));
             case WRONG_CLOCKS -> Disturbance.CLOCK_JUMP;
             case LOST_TICKS -> Disturbance.TICK_LOSSES;
@@ -67,6 +77,39 @@ final class Troubles {
             default ->
                 twin.cluster.kafka().takeOffline(dice.pick(twin.inputs())).run();
         }
+    }
+
+    /** Runs until the script's growth is over. */
+    void besetGrowth(Kind kind) {
+        Script.Growth growth = twin.script.growth().orElseThrow();
+        List<Machine> workers = twin.cluster.workers();
+        passUntil(growth.millis() - dice.uniform(3_000, 6_000));
+        twin.note(Disturbance.BACKLOG);
+        Runnable over = witnesses.unsettleWorkers();
+        workers.forEach(Machine::kill);
+        if (kind == Kind.GROWTH_IN_TWO_STEPS) {
+            passUntil(growth.millis() - 500);
+            twin.grow(growth.topic(), twin.scenario.partitions() + 1);
+        } else {
+            // The script's last records before a growth are a second old.
+            passUntil(growth.millis() - dice.uniform(1_200, 2_500));
+            twin.note(Disturbance.PAUSE);
+            Machine leader = twin.cluster
+                    .machineAt(twin.operator.status().orElseThrow().controller())
+                    .orElseThrow();
+            Runnable noteReturn = witnesses.lose(leader);
+            Runnable wake = leader.loop().pause();
+            passUntil(growth.millis() + 10);
+            wake.run();
+            noteReturn.run();
+        }
+        passUntil(growth.millis() + dice.uniform(2_000, 5_000));
+        workers.forEach(twin.cluster::boot);
+        over.run();
+    }
+
+    private void passUntil(long millis) {
+        twin.world.timeline().runFor(Math.max(0, millis - twin.nowMillis()) * Timeline.MILLIS);
     }
 
     void endAll() {
