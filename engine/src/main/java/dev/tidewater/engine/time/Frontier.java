@@ -17,6 +17,18 @@ public final class Frontier implements WatermarkRule {
         default void onRecord(Records records, int index) {}
     }
 
+    /** Keeps the watermark from passing a step of the broadcast tables before that has had its turn. */
+    public interface Turns {
+        Turns NONE = new Turns() {};
+
+        default void onMarks(long offset, TurnMarks marks) {}
+
+        /** As of the last marks that were read. */
+        default long highestWatermark() {
+            return Long.MAX_VALUE;
+        }
+    }
+
     /** Is shown how far the senders have processed the job's input. */
     public interface InputTimes {
         InputTimes IGNORED = (_, _) -> {};
@@ -27,10 +39,12 @@ public final class Frontier implements WatermarkRule {
     private final InputTimes inputTimes;
     private final LowestMark marks;
     private final Reader reader;
+    private final Turns turns;
 
     /** @param partitions those of all the stages that send to the topic, as the job numbers them */
-    public Frontier(List<Integer> partitions, Reader reader, InputTimes inputTimes) {
+    public Frontier(List<Integer> partitions, Reader reader, InputTimes inputTimes, Turns turns) {
         this.inputTimes = inputTimes;
+        this.turns = turns;
         this.marks = new LowestMark(partitions);
         this.reader = reader;
     }
@@ -39,7 +53,13 @@ public final class Frontier implements WatermarkRule {
     public long after(Records records, int index) {
         if (Envelope.holdsMarks(records, index)) {
             Envelope.marksOf(records, index).forEach(marks::raise);
-            return Math.min(marks.lowest(), HOLD - 1);
+            return watermark();
+        }
+        if (Envelope.holdsTurnMarks(records, index)) {
+            TurnMarks sent = Envelope.turnMarksOf(records, index);
+            sent.watermarks().forEach(marks::raise);
+            turns.onMarks(records.offsets()[index], sent);
+            return watermark();
         }
         if (Envelope.holdsProgress(records, index)) {
             reader.onProgress(records.offsets()[index], Envelope.progressOf(records, index));
@@ -55,6 +75,11 @@ public final class Frontier implements WatermarkRule {
     public boolean isEvent(Records records, int index) {
         return !Envelope.holdsMarks(records, index)
                 && !Envelope.holdsProgress(records, index)
-                && !Envelope.holdsInputTimes(records, index);
+                && !Envelope.holdsInputTimes(records, index)
+                && !Envelope.holdsTurnMarks(records, index);
+    }
+
+    private long watermark() {
+        return Math.min(Math.min(marks.lowest(), turns.highestWatermark()), HOLD - 1);
     }
 }

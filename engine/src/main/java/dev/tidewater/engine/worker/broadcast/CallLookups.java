@@ -3,8 +3,16 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.Turn;
+import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
+import dev.tidewater.engine.worker.join.WaitingRecords;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,16 +21,47 @@ import org.jspecify.annotations.Nullable;
  * it has taken effect.
  */
 public final class CallLookups {
+    private enum Role {
+        /** It runs a record as it comes, or a timer. */
+        IN_TURN,
+
+        /** It only puts its record into the state, to wait for its turn. */
+        HOLDS,
+
+        /** It applies a change of a join's table, which takes no turn. */
+        CHANGES_A_ROW,
+
+        /** It runs a record that has waited for its turn. */
+        RELEASES,
+
+        /** It runs an event that has had its turn, and has then waited for a join's table. */
+        JOINS
+    }
+
     private final Stage<?, ?> stage;
     private @Nullable RangeLookups range;
     private SourceTime source = SourceTime.UNKNOWN;
     private LookupTime time = LookupTime.TIMELESS;
 
+    private Turn turn = Turn.NONE;
+
+    /** Nothing that the call emits is late by this. */
+    private Watermark watermark = Watermark.NONE;
+
+    private Role role = Role.IN_TURN;
+    private Track track = Track.ANY;
+
+    /** Null unless a join has held the call's event. */
+    private @Nullable Turn fixedForJoin;
+
     /** Null until the call looks at a table. */
-    private @Nullable LookupTime shown;
+    private @Nullable TableView shown;
 
     private int hash;
+    private int partition;
+    private long heldUntilMillis;
     private boolean hasPassedItsTimeOn;
+    private boolean hasPassedItsTurnOn;
     private boolean showsLatest;
 
     public CallLookups(Stage<?, ?> stage) {
@@ -34,22 +73,79 @@ public final class CallLookups {
         range = ofRange;
     }
 
-    public void beginEvent(int keyHash, Records records, int index) {
+    /** Comes before each attempt at a call. */
+    public void beginAt(Watermark ofCall) {
+        watermark = ofCall;
+        role = Role.IN_TURN;
+        track = Track.ANY;
+        fixedForJoin = null;
+        hasPassedItsTurnOn = false;
+    }
+
+    /** Lets go of the records that the watermark keeps. */
+    public void clear() {
+        watermark = Watermark.NONE;
+    }
+
+    /** Returns whether the call's record must wait for its turn, and has been put into its key's state. */
+    public boolean holdIfEarly(WaitingRecords waiting, Optional<SourceMark> mark, Records records, int index) {
+        if (range == null || !stage.isInternal()) {
+            return false;
+        }
+        boolean hasTurn = Envelope.turnOf(records, index) != null;
+        Optional<Turn> own =
+                hasTurn ? Optional.of(range.turns().ofRecord(partition, records, index)) : Optional.empty();
+        Optional<Long> dueMillis = range.turns().waitOf(hash, own, waiting);
+        dueMillis.ifPresent(due -> {
+            waiting.hold(HeldEvent.of(records, index, mark, own), due);
+            role = Role.HOLDS;
+            turn = own.orElse(Turn.NONE);
+            heldUntilMillis = due;
+        });
+        return dueMillis.isPresent();
+    }
+
+    public void onChangeOfARow() {
+        role = Role.CHANGES_A_ROW;
+    }
+
+    /** For a record whose turn has come. */
+    public void beginTurn(SourceTime ofRecord, Optional<Turn> own) {
         if (range != null) {
-            begin(range, keyHash, range.sourceOf(records, index));
+            role = Role.RELEASES;
+            turn = range.turns().notBeforeItsKey(hash, track, own.orElse(Turn.NONE));
+            begin(range, hash, range.stamps().fromEnvelope(ofRecord));
+        }
+    }
+
+    /** @param fromPartition the id of the one that the record was read from */
+    public void beginEvent(int keyHash, int fromPartition, Records records, int index) {
+        if (range != null) {
+            partition = fromPartition;
+            track = range.trackOf(partition, records, index);
+            turn = range.turns().notBeforeItsKey(keyHash, track, range.turns().ofRecord(partition, records, index));
+            begin(range, keyHash, range.stamps().sourceOf(records, index));
         }
     }
 
     public void beginTimer(int keyHash, Timer timer) {
         if (range != null) {
-            begin(range, keyHash, range.sourceOf(timer));
+            turn = range.turns().ofTimer(keyHash, timer);
+            if (timer.domain() == Timer.Domain.EVENT_TIME) {
+                // What it emits has its own time, which the range's watermark has passed, and its marks have not.
+                watermark = Watermark.of(Math.max(timer.atMillis(), Long.MIN_VALUE + 1) - 1);
+            }
+            begin(range, keyHash, range.stamps().sourceOf(timer));
         }
     }
 
     /** For an event that a join has held. */
-    public void beginHeld(SourceTime ofEvent) {
+    public void beginHeld(SourceTime ofEvent, Optional<Turn> itsTurn) {
         if (range != null) {
-            begin(range, hash, range.fromEnvelope(ofEvent));
+            role = Role.JOINS;
+            turn = itsTurn.orElse(Turn.NONE);
+            track = range.hasEveryTableIn(turn) ? Track.JOINED : Track.ANY;
+            begin(range, hash, range.stamps().fromEnvelope(ofEvent));
         }
     }
 
@@ -64,13 +160,13 @@ public final class CallLookups {
             throw BroadcastCopies.refuseUnnamed(table, stage, onRefusal);
         }
         if (shown == null) {
-            shown = showsLatest ? LookupTime.TIMELESS : range.forKey(time, hash);
+            shown = showsLatest ? range.latest() : range.viewOf(hash, track, turn, time);
         }
         return range.rows(table, shown, onRefusal);
     }
 
     public boolean mayHaveSeenEarlierRows() {
-        return shown != null && !shown.isLatest();
+        return range != null && shown != null && range.mayLackChanges(shown);
     }
 
     /** For a record that the call sends towards a later stage's lookups. */
@@ -79,30 +175,62 @@ public final class CallLookups {
         return source;
     }
 
+    /** What a join is to store with the call's event, if it holds that. It is empty unless the job gives turns, and lookups follow. */
+    public Optional<Turn> turnToHold() {
+        if (range == null || !range.givesTurns()) {
+            return Optional.empty();
+        }
+        fixedForJoin = range.fixedForJoin(hash, turn);
+        return Optional.of(fixedForJoin);
+    }
+
+    /** Adds the call's turn to a record that it sends towards a later stage's lookups. */
+    public byte[] withTurn(byte[] envelope) {
+        hasPassedItsTurnOn = true;
+        return range != null && range.givesTurns()
+                ? Envelope.withTurn(envelope, range.turns().encode(turn))
+                : envelope;
+    }
+
     /** Such records must not be combined, since a partial aggregate has no place for their times. */
     public boolean hasPassedOnAnEarlierTime() {
         return hasPassedItsTimeOn && !time.isLatest();
     }
 
     public void onEventAccepted() {
-        if (range != null) {
-            range.onEvent(source, time);
+        if (range != null && role == Role.IN_TURN) {
+            range.stamps().onEvent(source, time);
         }
     }
 
     public void onTurnEnded() {
-        if (range != null && shown != null) {
-            range.onSeen(hash, shown);
+        if (range == null) {
+            return;
         }
-        if (range != null && (shown != null || hasPassedItsTimeOn)) {
-            range.onTimeUsed(source);
+        switch (role) {
+            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark, hasPassedItsTurnOn);
+            case HOLDS -> range.turns().onHeld(turn, heldUntilMillis, watermark);
+            case RELEASES -> {
+                range.turns().onTaken(hash, track, turn, watermark, hasPassedItsTurnOn);
+                range.stamps().onEvent(source, time);
+            }
+            case JOINS, CHANGES_A_ROW -> {}
+        }
+        if (fixedForJoin != null) {
+            range.onHeldByJoin(hash, fixedForJoin);
+        }
+        if (shown != null) {
+            range.onSeen(hash, role == Role.JOINS ? Track.JOINED : track, turn, shown);
+        }
+        if (shown != null || hasPassedItsTimeOn) {
+            range.stamps().onTimeUsed(source);
         }
     }
 
     private void begin(RangeLookups ofRange, int keyHash, SourceTime ofCall) {
         hash = keyHash;
         source = ofCall;
-        time = ofRange.timeOf(ofCall);
+        time = ofRange.stamps().timeOf(ofCall);
         shown = null;
         hasPassedItsTimeOn = false;
     }

@@ -7,6 +7,7 @@ import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,10 @@ public final class AlignedJoin<K, V> {
 
     private static final long REST_MILLIS = SourceTime.LONGEST_DELIVERY.toMillis() + FIRST_SWEEP_MILLIS;
 
+    /** A record as it was in the join's topic, whose value lies in a part of some bytes. */
+    private record Arrival(
+            SourceTime source, Supplier<Optional<Turn>> turn, long offset, byte[] bytes, int start, int end) {}
+
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
     private final Context context;
@@ -44,27 +50,60 @@ public final class AlignedJoin<K, V> {
         this.context = context;
     }
 
-    /** @param value the record's, decoded */
-    public void onRecord(JoinInput input, K key, int hash, V value, Records records, int index) throws Exception {
-        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+    /**
+     * @param value the record's, decoded
+     * @param turn for the lookups in broadcast tables that follow. It is asked for only if the record is held
+     */
+    public void onRecord(
+            JoinInput input, K key, int hash, V value, Supplier<Optional<Turn>> turn, Records records, int index)
+            throws Exception {
         int start = records.valueStarts()[index] + Envelope.headerBytes(records, index);
         int end = records.valueStarts()[index] + records.valueLengths()[index];
-        long offset = records.offsets()[index];
+        Arrival arrival = new Arrival(
+                Envelope.sourceOf(records, index), turn, records.offsets()[index], records.data(), start, end);
+        take(input, key, hash, value, arrival);
+    }
+
+    /** For a record that has waited for its turn, and only now arrives. */
+    public void onTurn(@Nullable JoinInput input, K key, int hash, Supplier<Optional<Turn>> turn, HeldEvent record)
+            throws Exception {
+        V value = decode(record.value());
+        if (input == null) {
+            stage.function().process(key, value, context);
+        } else {
+            take(
+                    input,
+                    key,
+                    hash,
+                    value,
+                    new Arrival(record.source(), turn, record.offset(), record.value(), 0, record.value().length));
+        }
+    }
+
+    private void take(JoinInput input, K key, int hash, V value, Arrival arrival) throws Exception {
+        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+        long offset = arrival.offset();
         Summary summary = summary();
-        boolean isChange = lookup.isChange(records.data(), start, end - start);
+        boolean isChange = lookup.isChange(arrival.bytes(), arrival.start(), arrival.end() - arrival.start());
         SourceTime source = lookup.sides().sharesKeyOrder()
                 ? SourceTime.UNKNOWN
-                : input.onThisClock(Envelope.sourceOf(records, index), isChange, summary.lastDueMillis());
+                : input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
         if (isChange) {
-            keepReplacedRow(input, source, summary);
+            boolean isKept = keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
-            if (!lookup.hasRow(context) && context.state(JoinState.FORGOTTEN).get() != null) {
-                context.state(JoinState.FORGOTTEN).clear();
+            if (!(isKept && input.rule().deletions().isRecorded()) && !lookup.hasRow(context)) {
+                clearForgotten();
             }
         } else if (!summary.holdsEvents() && input.isRowComplete(hash, offset, source)) {
             join(input, key, value, source, input.streamMillis(), summary);
         } else {
-            hold(input, source, offset, Arrays.copyOfRange(records.data(), start, end), summary);
+            hold(
+                    input,
+                    source,
+                    arrival.turn().get(),
+                    offset,
+                    Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()),
+                    summary);
         }
     }
 
@@ -76,6 +115,7 @@ public final class AlignedJoin<K, V> {
     public Optional<HeldEvent> onTimer(@Nullable JoinInput input, JoinTimer timer) {
         return switch (timer.kind()) {
             case JOIN, DROP, DEAD_LETTER -> release(timer.number());
+            case TURN, TURN_DROP, TURN_DEAD_LETTER -> new WaitingRecords(context).release(timer.number());
             case WATERMARK -> Optional.empty();
             case SWEEP -> {
                 sweep(input, timer);
@@ -90,20 +130,40 @@ public final class AlignedJoin<K, V> {
 
     private void join(@Nullable JoinInput input, K key, V event, SourceTime source, long streamMillis, Summary summary)
             throws Exception {
-        if (input != null
-                && input.rule().mayHaveOutlivedItsRow(source)
-                && source.stampMillis() < context.state(JoinState.FORGOTTEN).orElse(-1L)) {
+        boolean isOld = input != null && input.rule().mayHaveOutlivedItsRow(source);
+        if (isOld && isBeforeForgotten(source, summary)) {
             throw JoinOrderException.rowIsGone(stage.name(), source.stampMillis());
         }
-        Optional<byte[]> earlier = input != null && source.hasStamp() && summary.keepsRows()
-                ? chooseRow(input.rule(), source, streamMillis, summary)
+        Optional<V> earlier = input != null && source.hasStamp() && summary.keepsRows()
+                ? chooseRow(input.rule(), source, streamMillis, summary).map(this::decode)
                 : Optional.empty();
+        if (input != null
+                && isOld
+                && source.stampMillis() < input.sweptDeletionMillis()
+                && findsNoRow(source, earlier, summary)) {
+            throw JoinOrderException.rowMayBeGone(stage.name(), source.stampMillis());
+        }
         if (input == null || earlier.isEmpty()) {
             stage.function().process(key, event, context);
         } else {
             input.onEarlierRowUsed();
-            Objects.requireNonNull(stage.tableLookup()).join(key, event, decode(earlier.get()), context);
+            Objects.requireNonNull(stage.tableLookup()).join(key, event, earlier.get(), context);
         }
+    }
+
+    /** Whether the row of an event's timestamp has been swept. It has not if a change that is out of order has made it since. */
+    private boolean isBeforeForgotten(SourceTime event, Summary summary) {
+        return RowHistory.of(context).keyOf(event.stampMillis(), summary)
+                < context.state(JoinState.FORGOTTEN).orElse(-1L);
+    }
+
+    /** Whether an event is about to get no row, and the key has no note of a deletion that would explain it. */
+    private boolean findsNoRow(SourceTime event, Optional<V> earlier, Summary summary) {
+        TableLookup<K, V> lookup = Objects.requireNonNull(stage.tableLookup());
+        RowHistory history = RowHistory.of(context);
+        return earlier.map(lookup::isDeletion).orElseGet(() -> !lookup.hasRow(context))
+                && context.state(JoinState.FORGOTTEN).get() == null
+                && history.lastUpTo(history.keyOf(event.stampMillis(), summary)).isEmpty();
     }
 
     /**
@@ -133,7 +193,8 @@ public final class AlignedJoin<K, V> {
         return unseen.map(change -> change.getValue().value());
     }
 
-    private void hold(JoinInput input, SourceTime source, long offset, byte[] value, Summary summary) {
+    private void hold(
+            JoinInput input, SourceTime source, Optional<Turn> turn, long offset, byte[] value, Summary summary) {
         long number = summary.nextEvent();
         long dueMillis = Math.max(source.readMillis(), summary.lastDueMillis());
         long holdMillis = Math.max(context.timestampMillis(), context.timers().watermarkMillis() + 1);
@@ -147,6 +208,7 @@ public final class AlignedJoin<K, V> {
                                 holdMillis,
                                 input.streamMillis(),
                                 SourceMark.of(context),
+                                turn,
                                 value));
         context.timers().set(new JoinTimer(JoinTimer.Kind.JOIN, dueMillis, number).toTimer());
         if (hasEventTime) {
@@ -167,29 +229,28 @@ public final class AlignedJoin<K, V> {
         return Optional.ofNullable(event);
     }
 
-    private void keepReplacedRow(JoinInput input, SourceTime change, Summary summary) {
+    /** Returns false if no event can need it. */
+    private boolean keepReplacedRow(JoinInput input, SourceTime change, Summary summary) {
         RowHistory history = RowHistory.of(context);
         long keptUntilMillis = input.rule().keptUntilMillis(change.readMillis(), change.stamper());
         boolean isSeenByAll = !change.hasStamp() || (!summary.holdsEvents() && keptUntilMillis < input.streamMillis());
         if (isSeenByAll) {
             if (summary.keepsRows()) {
-                history.rows().clear();
+                history.clear(summary);
                 SenderFloors.of(context).clear();
             }
-            return;
+            return false;
         }
         input.rule().onChange(change);
-        if (change.stampMillis() > summary.newestStampMillis()
-                || !history.supersedeFrom(change.stampMillis(), summary.newestStampMillis(), isPast(input, summary))) {
-            history.append(change, presentRow());
-        }
+        Summary after = history.add(change, summary, this::presentRow, () -> isPast(input, summary));
         if (summary.isResting()) {
             context.timers().cancel(sweepAfter(summary.restsFromMillis(), REST_MILLIS));
         }
         if (summary.isResting() || !summary.keepsRows()) {
             context.timers().set(sweepAfter(change.readMillis(), FIRST_SWEEP_MILLIS));
         }
-        store(summary.afterChange(change.stampMillis()));
+        store(after);
+        return true;
     }
 
     /** Tells the changes that all of the key's events to come will see, unless the join asks about them. */
@@ -213,11 +274,14 @@ public final class AlignedJoin<K, V> {
         List<Map.Entry<Long, EarlierRow>> deleted = new ArrayList<>();
         Optional<EarlierRow> left = RowHistory.of(context).sweep(isNeeded, deleted::add);
         if (input != null && !deleted.isEmpty()) {
-            noteForgotten(deleted, left);
+            noteForgotten(input.rule(), deleted, left);
         }
         if (input == null || left.isEmpty()) {
             SenderFloors.of(context).clear();
             store(summary.withoutRows());
+            if (input == null || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
+                clearForgotten();
+            }
         } else if (isNeeded.test(left.get())) {
             awaitStream(input, timer, sentAfterMillis, left.get());
         } else {
@@ -225,15 +289,28 @@ public final class AlignedJoin<K, V> {
         }
     }
 
-    /** A change that only repeats its row makes no difference to any event. */
-    private void noteForgotten(List<Map.Entry<Long, EarlierRow>> deleted, Optional<EarlierRow> left) {
+    /** A change that only repeats its row makes no difference to any event. What a deleted key cannot keep, its range does. */
+    private void noteForgotten(JoinRule rule, List<Map.Entry<Long, EarlierRow>> deleted, Optional<EarlierRow> left) {
         byte[] oldestKept = left.map(EarlierRow::value).orElseGet(this::presentRow);
-        deleted.reversed().stream()
+        Optional<Long> last = deleted.reversed().stream()
                 .filter(change -> change.getValue().stamper() != Stamper.OTHER)
                 .filter(change -> !Arrays.equals(change.getValue().value(), oldestKept))
                 .findFirst()
-                .filter(_ -> Objects.requireNonNull(stage.tableLookup()).hasRow(context))
-                .ifPresent(change -> context.state(JoinState.FORGOTTEN).set(change.getKey()));
+                .map(EarlierRow::stampOf);
+        boolean staysInState = Objects.requireNonNull(stage.tableLookup()).hasRow(context)
+                || (left.isPresent() && rule.deletions().isRecorded());
+        if (staysInState) {
+            last.ifPresent(context.state(JoinState.FORGOTTEN)::set);
+        } else {
+            last.or(() -> Optional.ofNullable(context.state(JoinState.FORGOTTEN).get()))
+                    .ifPresent(rule::onDeletionSwept);
+        }
+    }
+
+    private void clearForgotten() {
+        if (context.state(JoinState.FORGOTTEN).get() != null) {
+            context.state(JoinState.FORGOTTEN).clear();
+        }
     }
 
     /** Records which changes the stream has passed. The next sweep is for the first of the others, or else for the oldest row. */

@@ -17,6 +17,7 @@ final class JoinRule {
     private final LongSupplier loadStartMillis;
     private final Supplier<Optional<JoinOrder>> order;
     private final BooleanSupplier keepsFloors;
+    private final SweptDeletions deletions;
 
     /** No change that the range has applied, or has inherited, is known to have arrived after this time. */
     private long lastArrivalMillis;
@@ -26,13 +27,24 @@ final class JoinRule {
             TimeOfDay timeOfDay,
             LongSupplier loadStartMillis,
             Supplier<Optional<JoinOrder>> order,
-            BooleanSupplier keepsFloors) {
+            BooleanSupplier keepsFloors,
+            SweptDeletions deletions) {
+        this.deletions = deletions;
         this.clock = clock;
         this.timeOfDay = timeOfDay;
         this.loadStartMillis = loadStartMillis;
         this.order = order;
         this.keepsFloors = keepsFloors;
         this.lastArrivalMillis = clock.nowMillis();
+    }
+
+    SweptDeletions deletions() {
+        return deletions;
+    }
+
+    /** A timestamp from the future would make a question of every old event that has no row. */
+    void onDeletionSwept(long stampMillis) {
+        deletions.onSwept(Math.min(stampMillis, timeOfDay.nowMillis()));
     }
 
     boolean goesBy(JoinOrder candidate) {
@@ -70,7 +82,8 @@ final class JoinRule {
                 && event.hasStamp()
                 && !goesBy(JoinOrder.ARRIVAL)
                 && !mayBeBackfill(event)
-                && event.stampMillis() < timeOfDayAt(event.readMillis()) - SourceTime.LONGEST_DELIVERY.toMillis() / 3;
+                && event.stampMillis()
+                        < timeOfDayAt(event.arrivedByMillis()) - SourceTime.LONGEST_DELIVERY.toMillis() / 3;
     }
 
     /** Whether an event may be from before the table's load, and so older than every version of its row that is left. */
@@ -88,7 +101,7 @@ final class JoinRule {
 
     /** It spares most events a look at the changes that are stamped before them. */
     boolean mayHaveChangesAfter(SourceTime event) {
-        return event.readMillis() < lastArrivalMillis;
+        return event.arrivedByMillis() < lastArrivalMillis;
     }
 
     /** Compares two nodes' readings of the {@link ProgressClock}. They show nothing if only one of the nodes had followed a leap. */
@@ -97,6 +110,13 @@ final class JoinRule {
                 && laterMillis <= clock.nowMillis()
                 && !clock.precedesLeap(millis)
                 && !clock.hasLeapt();
+    }
+
+    /** Whether Kafka did not have an event yet at a time that is longer after its timestamp than a sound sender takes. */
+    boolean isStampedEarly(SourceTime event, long sentAfterMillis) {
+        // Its reader's time of day and this node's must both say so, since either may be a little wrong.
+        return event.dating() != SourceTime.Dating.BY_WINDOW
+                && SourceTime.isEarly(event.stampMillis(), timeOfDayAt(sentAfterMillis));
     }
 
     long timeOfDayAt(long millis) {

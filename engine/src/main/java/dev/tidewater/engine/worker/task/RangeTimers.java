@@ -6,9 +6,11 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.time.KeyedTimer;
+import dev.tidewater.engine.time.KeyedTimer.Line;
 import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.TurnOrder;
 import dev.tidewater.engine.worker.call.TimerChanges;
 import dev.tidewater.engine.worker.commit.ChangedCells;
 import dev.tidewater.engine.worker.join.JoinInput;
@@ -34,6 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A join's stage has only the timers of the join. There the table's progress takes the place of the time of day, and those in event
  * time only hold back the watermark.
+ *
+ * <p>The timers of records that wait for their turns go by the senders' progress. They come after the timers in event time that the
+ * watermark allows, and before those in processing time, with which they are started ahead.
  */
 final class RangeTimers implements TimerSchedule {
     private static final byte[] EMPTY = {};
@@ -49,6 +54,8 @@ final class RangeTimers implements TimerSchedule {
     private final ChangedCells changes;
     private final TimerQueue eventTime;
     private final Function<TimerFilter, TimerQueue> newQueue;
+    private final TimerQueue turns;
+    private final TurnOrder order;
     private final TimeOfDay clock;
     private final @Nullable JoinInput join;
     private final JustDueTimers justDue = new JustDueTimers();
@@ -69,15 +76,27 @@ final class RangeTimers implements TimerSchedule {
             Slice slice,
             StateBackend backend,
             ChangedCells changes,
-            @Nullable JoinInput join) {
+            @Nullable JoinInput join,
+            boolean hasOwn,
+            TurnOrder order) {
+        this.order = order;
         this.join = join;
         this.backend = backend;
         this.changes = changes;
         this.clock = taskContext.stages().clock();
         Runnable wake = taskContext.wake();
-        this.eventTime = new TimerQueue(backend, slice, Timer.Domain.EVENT_TIME, TimerFilter.ALL, clock, wake);
-        this.newQueue = filter -> new TimerQueue(backend, slice, Timer.Domain.PROCESSING_TIME, filter, clock, wake);
+        this.eventTime = new TimerQueue(backend, slice, Line.EVENT_TIME, TimerFilter.ALL, clock, wake);
+        this.newQueue = filter -> new TimerQueue(backend, slice, Line.PROCESSING_TIME, filter, clock, wake);
         this.prompt = newQueue.apply(TimerFilter.ALL);
+        this.turns = new TimerQueue(backend, slice, Line.TURNS, TimerFilter.ALL, clock, wake);
+        if (!hasOwn) {
+            eventTime.assumeNone();
+            prompt.assumeNone();
+        }
+        if (!order.mayHoldRecords()) {
+            turns.assumeNone();
+        }
+        order.watchTimers(turns::earliestMillis);
         if (join != null) {
             join.watchTimers(prompt::earliestMillis);
         }
@@ -122,6 +141,7 @@ final class RangeTimers implements TimerSchedule {
     @Override
     public boolean mayBeDue(long watermark, DueTimes times, int eventHash) {
         return isPending(watermark)
+                || isTurnDue()
                 || mayBeDueAnywhere(times)
                 || mayBeDueBeside(eventHash, times)
                 || justDue.hasAnyOf(eventHash);
@@ -129,6 +149,10 @@ final class RangeTimers implements TimerSchedule {
 
     @Override
     public Optional<KeyedTimer> firstDue(long watermark, DueTimes times, int eventHash) {
+        Optional<KeyedTimer> turn = turns.firstDue(order.dueLimitMillis());
+        if (isTurnDue() && !order.capsWatermark()) {
+            return turn;
+        }
         Optional<KeyedTimer> due = join == null ? eventTime.firstDue(watermark) : Optional.empty();
         if (due.isPresent()) {
             return due;
@@ -137,6 +161,9 @@ final class RangeTimers implements TimerSchedule {
         due = firstDueAnywhere(times);
         if (isPending(watermark)) {
             return Optional.empty();
+        }
+        if (isTurnDue()) {
+            return turn;
         }
         if (mayBeDueAnywhere(times) || eventHash == NO_EVENT) {
             return due;
@@ -207,6 +234,7 @@ final class RangeTimers implements TimerSchedule {
     /** Whether one of a key's timers may fire before an event of that key which has this watermark and these times. */
     boolean mayHaveDue(KeyHandle key, long watermark, DueTimes times) {
         return mayHaveEventTimeDue(key, watermark)
+                || mayHoldRecordsOf(key)
                 || justDue.hasAnyOf(key.hash())
                 || mayHaveUpTo(prompt, key, times.nowMillis())
                 || (afterInput != null && mayHaveUpTo(afterInput, key, times.inputMillis()));
@@ -219,8 +247,12 @@ final class RangeTimers implements TimerSchedule {
 
     /** The same for one in processing time, which must be due by these times. */
     boolean isNextInProcessingTime(KeyHandle key, KeyedTimer timer, long watermark, DueTimes times) {
+        if (timer.line() == Line.TURNS) {
+            return !mayHaveEventTimeDue(key, watermark) && !turns.mayHaveBefore(key, timer.name());
+        }
         byte[] released = KeyedTimer.boundAfter(Timer.Domain.PROCESSING_TIME, times.inputMillis());
         return !mayHaveEventTimeDue(key, watermark)
+                && !mayHoldRecordsOf(key)
                 && !prompt.mayHaveBefore(key, timer.name())
                 && !(afterInput != null && afterInput.mayHaveBefore(key, CellNames.earlier(timer.name(), released)));
     }
@@ -232,6 +264,10 @@ final class RangeTimers implements TimerSchedule {
 
     /** The same for those in processing time that go before the next event, whatever its key. */
     void lookAhead(DueTimes times, Predicate<KeyedTimer> taker) {
+        if (isTurnDue()) {
+            lookAhead(turns, order.aheadLimitMillis(), taker);
+            return;
+        }
         if (afterInput != null) {
             lookAhead(afterInput, times.inputMillis(), taker);
         }
@@ -257,14 +293,12 @@ final class RangeTimers implements TimerSchedule {
     /** Takes the timer that was first in its queue off the agenda. {@link #endTurn} must follow before the next commit is sealed. */
     void onFired(KeyHandle key, KeyedTimer timer) {
         int grain = KeyGroups.of(key.hash());
-        Timer.Domain domain = timer.timer().domain();
-        onRemoved(domain, key.hash(), timer.name());
-        if (domain == Timer.Domain.PROCESSING_TIME && hasPassedAnother(grain, timer.name())) {
+        onRemoved(timer.line(), key.hash(), timer.name());
+        if (timer.line() == Line.PROCESSING_TIME && hasPassedAnother(grain, timer.name())) {
             write(key, timer.timer(), false, Optional.empty());
             return;
         }
-        if (lastFired != null
-                && (grain != lastFiredGrain || domain != lastFired.timer().domain())) {
+        if (lastFired != null && (grain != lastFiredGrain || timer.line() != lastFired.line())) {
             deleteFired();
         }
         lastFired = timer;
@@ -285,7 +319,7 @@ final class RangeTimers implements TimerSchedule {
     private void deleteFired() {
         if (lastFired != null) {
             writes.clear();
-            writes.deleteRange(KeyedTimer.boundBefore(lastFired.timer().domain()), CellNames.after(lastFired.name()));
+            writes.deleteRange(KeyedTimer.boundBefore(lastFired.line()), CellNames.after(lastFired.name()));
             addWrites(lastFiredGrain);
             lastFired = null;
         }
@@ -305,23 +339,22 @@ final class RangeTimers implements TimerSchedule {
         writes.clear();
         writes.put(name, set ? hold.map(TimerHold::toBytes).orElse(EMPTY) : null);
         addWrites(grain);
+        Line line = Line.of(timer);
         if (!set) {
-            onRemoved(timer.domain(), key.hash(), name);
-        } else if (timer.domain() == Timer.Domain.EVENT_TIME) {
-            eventTime.onSet(grain, name, hold);
+            onRemoved(line, key.hash(), name);
         } else {
-            prompt.onSet(grain, name, hold);
-            if (afterInput != null) {
+            agendaOf(line).onSet(grain, name, hold);
+            if (line == Line.PROCESSING_TIME && afterInput != null) {
                 afterInput.onSet(grain, name, hold);
             }
         }
     }
 
-    private void onRemoved(Timer.Domain domain, int hash, byte[] name) {
+    private void onRemoved(Line line, int hash, byte[] name) {
         int grain = KeyGroups.of(hash);
         justDue.remove(hash, name);
-        (domain == Timer.Domain.EVENT_TIME ? eventTime : prompt).onRemoved(grain, name);
-        if (domain == Timer.Domain.PROCESSING_TIME && afterInput != null) {
+        agendaOf(line).onRemoved(grain, name);
+        if (line == Line.PROCESSING_TIME && afterInput != null) {
             afterInput.onRemoved(grain, name);
         }
     }
@@ -372,6 +405,23 @@ final class RangeTimers implements TimerSchedule {
     private boolean mayHaveEventTimeDue(KeyHandle key, long watermark) {
         return isPending(watermark)
                 && eventTime.mayHaveBefore(key, KeyedTimer.boundAfter(Timer.Domain.EVENT_TIME, watermark));
+    }
+
+    private boolean isTurnDue() {
+        return turns.earliestMillis() != Long.MAX_VALUE && turns.earliestMillis() <= order.dueLimitMillis();
+    }
+
+    private boolean mayHoldRecordsOf(KeyHandle key) {
+        return turns.earliestMillis() != Long.MAX_VALUE
+                && turns.mayHaveBefore(key, CellNames.endOfState(KeyedTimer.startOf(Line.TURNS)));
+    }
+
+    private TimerQueue agendaOf(Line line) {
+        return switch (line) {
+            case EVENT_TIME -> eventTime;
+            case PROCESSING_TIME -> prompt;
+            case TURNS -> turns;
+        };
     }
 
     private boolean isPending(long watermark) {

@@ -224,7 +224,7 @@ class SourceWindowsTest extends TickedJob {
     }
 
     private SourceWindows windowsOf(Partition partition) {
-        return new SourceWindows(order, partition, true, () -> position, () -> WatermarkRule.NONE);
+        return new SourceWindows(order, partition, true, () -> position, () -> WatermarkRule.NONE, _ -> Long.MIN_VALUE);
     }
 
     /** Each record follows a change at once, and is followed by another after a pause. */
