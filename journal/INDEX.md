@@ -620,6 +620,7 @@
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
 - [TB2. The way out of a blocked `joinAsOf` table blocked again](bugs/bug-TB2-way-out-blocks-again.md)
+- [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)

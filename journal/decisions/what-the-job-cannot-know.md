@@ -23,6 +23,7 @@ If the two runs differ only in what we do not look at, the case is a bug or a ch
 
 **A.** With no node running, nothing in Kafka orders two topics: offsets are per partition, and a broker indexes records only by their own timestamps. So the two runs agree.
 But the job has gaps at other times too, and there the order could have been known. The design accepts each of them, and the manual lists them beside the rule.
+`BroadcastClocksTest.inAGapTheStampOfAClockThatHasNewlyFallenBehindDecides` and `JoinWindowsTest.inAGapTheStampsDecide` assert it.
 
 | gap | what it would take |
 | --- | --- |
@@ -31,6 +32,7 @@ But the job has gaps at other times too, and there the order could have been kno
 | A node's clock leaps, for a `join`. | The join compares nodes' times. It would have to compare offsets, as a lookup does. |
 
 **B.** The job that keeps up has read the same in both runs, and any wait is a threshold that some sender exceeds. The old bug's other half, an event that is older than a swept deletion, could be known, and was fixed.
+`JoinOrderTest.aJoinThatKeepsUpDoesNotWaitForAChangeThatIsHeldUpEvenByStamps` asserts the rule.
 
 **C.** The design's two runs are a held event and a slow sender who answers the change. They agree in the log and in every arrival, and PR86 demands the new row for the second. That settles an event whose arrival a node has seen.
 It does not settle the bug's own test, in which the event arrives before anybody can read again. A clock that newly goes wrong in a gap is excused there, so a job might go by each change's timestamp, and pass over the first writer's.

@@ -6,7 +6,7 @@ A test that is changed must stay as strict, and somebody who did not change it c
 | --- | --- | --- | --- |
 | bbb99076d | `JoinBacklogTest.assertNothingIsKept` | It lets four minutes pass first. | As strict. A join now keeps rows for three minutes in every mode, and the test still shows that they go. |
 | 12c41c894 | `HttpSchemaRegistryTest`, `TtlTest` | A fixture answers one more path, and a helper is split. | As strict. No assertion changed. |
-| 96b8e4ad7 | `BroadcastStagesTest.aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked` | Its expected failure is gone, and nothing asserts the right rows. | Weaker, until turns let it assert them. |
+| 96b8e4ad7 | `BroadcastStagesTest.aKeyThatHasSeenALaterTableKeepsItAndNobodyIsAsked` | Its expected failure is gone, and nothing asserts the right rows. | Weaker. Since 6a13ac9c2 it asserts them, under a new name. |
 | 2d5ffd19b | two `itAsksAbout` tests of `BroadcastBacklogTest` | They run at level 2, and have counterparts at level 3 that assert the row and that nobody is asked. | As strict. |
 | 2d5ffd19b | `BroadcastClocksTest` | Ticks now cover its pauses and failovers, so its cases also run in a gap. | As strict. Without the added cases, the rule for gaps would have lost its tests. |
 | 39b731900 | `MovedKeysLatenessTest` | An event that a backlog counted is now late in both runs. | As strict. The answer changes on purpose: a job that kept up cannot count that event, and the twins must agree. |
@@ -18,3 +18,6 @@ A test that is changed must stay as strict, and somebody who did not change it c
 | 98bafe0e9 | `AutoscalingTest` | While it was written, a slow release went from 7 workers in 25 s to 8 in 60 s, and from at most 9 to at most 10. A hot key was watched for 60 s instead of 100. | The first is weaker: the policy has 6 after 25 s. It is accepted, since the requirement is a minute. The other two pass as they first were, and have been put back. |
 | 29c7ed695 | `OutOfMemoryMarkIT` | It exhausts the real heap, and names the directory in three ways. | Stricter. |
 | de2cf6c52 | `MarkChecker`, `BroadcastBacklogTest` | The checker passes over a new kind of mark, which has no watermark. An expected failure becomes an assertion. | As strict. |
+| cd7aef7c8 | `JoinOrderBehindAStageTest` | The question about a held change is asserted at level 2. At level 3 the rows are, with and without an answer. | As strict. The question goes on purpose. |
+| cd7aef7c8 | `JoinOrderTest` | The case of a key that must not go back pauses the controllers too. KN1a's expected failure asserts the stated rule. | As strict. The case needs a gap, and has the same rows. |
+| 6a13ac9c2 | `BroadcastStagesTest` | Expected failures and a lower bound become equality with calm. | Stricter. |

@@ -32,14 +32,17 @@ final class MarkedRecords<V> {
         this.tagStart = name.tag("~");
     }
 
-    /** Holds the call's record if it is late, and this stage has yet to reach the watermark that it met. Returns whether it has. */
+    /**
+     * Holds the call's record if it is late, and this stage has yet to reach the watermark that it met. It also does if the record has just
+     * brought earlier ones forward, since their timers fire only after this call. Returns whether it has.
+     */
     boolean holdUntilItsTurn(V value, Context context) {
         SourceMark mark = SourceMark.of(context).orElse(null);
         if (mark == null) {
             return false;
         }
-        keepAheadOf(mark, context);
-        if (!mark.isLate() || context.timers().isLate(mark.metMillis())) {
+        boolean followsOthers = keepAheadOf(mark, context);
+        if (!mark.isLate() || (!followsOthers && context.timers().isLate(mark.metMillis()))) {
             return false;
         }
         long number = context.state(counts).getOrDefault(Ticket.NO_INSTANT, 0L);
@@ -50,11 +53,11 @@ final class MarkedRecords<V> {
 
     /**
      * Keeps the call's record from overtaking those that its key has sent before. It would if a growth has moved the key to a partition
-     * with a lower watermark, so they then count as having met that one.
+     * with a lower watermark, so they then count as having met that one. Returns whether there were any.
      */
-    private void keepAheadOf(SourceMark mark, Context context) {
+    private boolean keepAheadOf(SourceMark mark, Context context) {
         if (mark.generation() == 0) {
-            return;
+            return false;
         }
         long limitMillis = mark.isLate() ? mark.metMillis() : context.timestampMillis() - 1;
         List<Map.Entry<byte[], V>> overtaken = new ArrayList<>();
@@ -75,6 +78,7 @@ final class MarkedRecords<V> {
                     entry.getValue(),
                     context);
         }
+        return !overtaken.isEmpty();
     }
 
     boolean owns(Timer timer) {

@@ -173,6 +173,18 @@ class BroadcastClocksTest extends StagedPrices {
         assertHealthyWith(2L);
     }
 
+    /** The log is the same as if the event had been sent before the change, by a sound clock. */
+    @ParameterizedTest
+    @EnumSource(names = {"GAP", "RESTART", "RESTORE"})
+    void inAGapTheStampOfAClockThatHasNewlyFallenBehindDecides(Outage outage) {
+        during(outage, () -> {
+            price("key", "2");
+            write(INPUT, "key", "0", 3_000);
+        });
+
+        assertHealthyWith(1L);
+    }
+
     @Test
     void aShortGapInTheTicksBoundsWhatAWrongClockCanMiss() {
         during(Outage.PAUSE, () -> {

@@ -64,6 +64,14 @@ class ErasureInputsTest {
             assertThat(counts()).containsExactly(100L, 200L, 150L, 300L, 500L);
         }
 
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void aLateRecordWhoseTurnHasComeDoesNotOvertakeItsKeysEarlierOne(boolean isTableAhead) {
+            sendLateRecordsByTheOldNumberAndThenTheNew(isTableAhead);
+
+            assertThat(counts()).containsSubsequence(100L, 150L).hasSize(4);
+        }
+
         @Test
         void theFirstRecordOfANewPartitionHasTheSameFateWheneverTheGrowthIsNoticed() {
             List<Long> calm = resultsOfAnOldFirstRecord(false);
@@ -232,6 +240,30 @@ class ErasureInputsTest {
         assertThat(reads).hasValueLessThan(401 * 20);
     }
 
+    @Nested
+    class AtAJoinAsOf extends Erasing {
+        AtAJoinAsOf() {
+            super(joining());
+        }
+
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void aLateRecordWhoseTurnHasComeDoesNotOvertakeItsKeysEarlierOne(boolean isTableAhead) {
+            sendLateRecordsByTheOldNumberAndThenTheNew(isTableAhead);
+
+            assertThat(counts()).containsSubsequence(100L, 150L).hasSize(4);
+        }
+
+        private static Job joining() {
+            Pipeline pipeline = new Pipeline();
+            events(pipeline)
+                    .byKey(Codecs.STRING)
+                    .joinAsOf("joined", pipeline.table(customers()), (millis, _) -> Long.parseLong(millis))
+                    .to(StagedCounts.COUNTS);
+            return pipeline.job();
+        }
+    }
+
     private static void echo(Flow<String, String> events, Table<String, String> customers) {
         events.byKey(Codecs.STRING)
                 .erasedBy(customers)
@@ -282,6 +314,25 @@ class ErasureInputsTest {
             sendAll(moved, laterTimes);
             stopped.get().forEach(cluster::boot);
             closeAll();
+        }
+
+        /** The first meets the watermark 499 and the second 199, which the operator's stage has reached if the table is ahead. */
+        void sendLateRecordsByTheOldNumberAndThenTheNew(boolean isTableAhead) {
+            startOneWorker();
+            grow();
+            String moved = keyIn(1, 0);
+            sendAll(keyIn(0, 0), 500);
+            sendAll(keyIn(1, 1), 200);
+            delete("nobody", isTableAhead ? 8_000 : 50);
+            Entry first = new Entry(Codecs.STRING.encode(moved), Codecs.STRING.encode("100"), List.of());
+            cluster.kafka()
+                    .partitions(INPUT)
+                    .getFirst()
+                    .produce(List.of(first), world.timeline().wallMillis(), 0);
+            pass(5);
+            sendAll(moved, 150);
+            closeAll();
+            assertThat(problems()).isEmpty();
         }
 
         void startOnACompactedTable() {
