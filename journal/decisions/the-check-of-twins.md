@@ -65,6 +65,8 @@ The five planted bugs of the first version are still caught. The check also foun
 
 An outside test on real processes found two bugs in the cut of a growth that the twins had passed. They never paused the leader at a growth, and never grew twice by one in a backlog.
 The traits `PAUSED_LEADER_AT_THE_GROWTH` and `GROWTH_IN_TWO_STEPS` now do. On c70c38c55's cut they fail in 3 and 7 of their first 12 seeds.
+It also found that a raise of the level did not make workers take turns. The twins had excused every later row in a run with a raise, even long after it. `TURNS_AFTER_A_RAISE` raises the level in calm, and excuses nothing from six seconds later.
+They also missed [TB5](../bugs/bug-TB5-late-record-overtakes-after-a-growth.md), and still would.
 
 ### Wrong guesses
 - JX5 did not show in 48 seeds. A stage with event time has every read deny a growth, so the bug needs a stream without. It also needs records in the first half second, so scripts are now dense around a growth.
@@ -77,6 +79,7 @@ A second reader accepted the last three changes. After them, a join was also all
 
 ## What it leaves out
 - A stream with late records grows only once, after a quiet second and under a leader's eyes. Otherwise [nobody can know](../../docs/guarantees.md#what-the-job-cannot-know) which records came first.
+- All senders learn of a growth at once.
 - Compaction and retention take only what the job has read. Every restore is from a stop, so nothing may repeat.
 - No job has `idleAfter`, or a time to live in processing time. No call takes any time, so timers cannot starve events.
 - In a gap, a slow sender is held to miss nothing only if its own key had shown an error of over 1.2 s. `BroadcastClocksTest` has the other cases.

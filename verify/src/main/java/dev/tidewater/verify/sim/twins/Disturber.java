@@ -35,6 +35,7 @@ public final class Disturber {
             List.of(Disturbance.BACKLOG, Disturbance.BACKLOG, Disturbance.MOVE, Disturbance.EXPIRY);
 
     private static final long GROWTH_NOTED_WITHIN_MILLIS = 2_000;
+    private static final long RAISE_IN_FORCE_WITHIN_MILLIS = 6_000;
     private static final int RELEASED_LEVEL = 2;
 
     private final Twin twin;
@@ -56,7 +57,9 @@ public final class Disturber {
         Recipe recipe = twin.recipe();
         if (recipe.raisesLevel()) {
             cluster.pinFeatureLevel(RELEASED_LEVEL);
-            twin.at(twin.script.endMillis() - dice.uniform(5_000, 35_000), this::raiseLevel);
+            if (!Trait.TURNS_AFTER_A_RAISE.isIn(recipe)) {
+                twin.at(twin.script.endMillis() - dice.uniform(5_000, 35_000), this::raiseLevel);
+            }
         }
         // To a plain join, a lookup or a table with late changes, what is older than the job is a backfill with other
         // rules.
@@ -72,6 +75,9 @@ public final class Disturber {
             inflict(Disturbance.LATE_WORKERS);
         }
         twin.startWorkers();
+        if (Trait.TURNS_AFTER_A_RAISE.isIn(recipe)) {
+            raiseInCalm();
+        }
         boolean aimsAtTheGrowth = recipe.troubles().aimsAtTheGrowth();
         if (aimsAtTheGrowth) {
             troubles.besetGrowth(recipe.troubles());
@@ -92,6 +98,14 @@ public final class Disturber {
                 .growth()
                 .filter(it -> twin.nowMillis() < it.millis() + GROWTH_NOTED_WITHIN_MILLIS)
                 .isPresent();
+    }
+
+    /** A raise among other disturbances leaves no moment from which on the job must be exact. */
+    private void raiseInCalm() {
+        pass(Twin.HEAD_START.toMillis());
+        raiseLevel();
+        pass(RAISE_IN_FORCE_WITHIN_MILLIS);
+        twin.history.noteRaisedAndCaughtUp(twin.nowMillis());
     }
 
     private void raiseLevel() {

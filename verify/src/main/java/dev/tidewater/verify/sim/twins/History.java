@@ -14,6 +14,16 @@ final class History {
     private final Map<String, NavigableMap<Long, Integer>> growths = new HashMap<>();
     private final Map<Partition, List<Long>> arrivalsByOffset = new HashMap<>();
     private final List<Disturbance> disturbances = new ArrayList<>();
+    private long raisedAndCaughtUpMillis = Long.MAX_VALUE;
+
+    /** From when on a job whose level was raised must be as exact as any other. */
+    long raisedAndCaughtUpMillis() {
+        return raisedAndCaughtUpMillis;
+    }
+
+    void noteRaisedAndCaughtUp(long millis) {
+        raisedAndCaughtUpMillis = millis;
+    }
 
     Gaps gaps() {
         return gaps;

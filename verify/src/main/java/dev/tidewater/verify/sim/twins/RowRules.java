@@ -98,7 +98,9 @@ final class RowRules {
         // A job measures a sender's clock by its own, so in a gap it allows for the error of either.
         boolean isSound = recipe.traffic().hasSoundSenders() && recipe.troubles() != Troubles.Kind.WRONG_CLOCKS;
         // Below the latest level these may see any later table, and their keys then keep it.
-        if (recipe.raisesLevel() && !(isSound && isDirect && !recipe.traffic().growsUses())) {
+        if (recipe.raisesLevel()
+                && cause.arrivalMillis() < history.raisedAndCaughtUpMillis()
+                && !(isSound && isDirect && !recipe.traffic().growsUses())) {
             return Long.MAX_VALUE;
         }
         return gaps.around(cause)

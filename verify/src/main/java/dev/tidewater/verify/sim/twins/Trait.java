@@ -33,7 +33,8 @@ public enum Trait {
     NODES_WITH_WRONG_CLOCKS,
     LOST_TICKS,
     PAUSED_LEADER_AT_THE_GROWTH,
-    GROWTH_IN_TWO_STEPS;
+    GROWTH_IN_TWO_STEPS,
+    TURNS_AFTER_A_RAISE;
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
@@ -47,6 +48,8 @@ public enum Trait {
                     case PAUSED_LEADER_AT_THE_GROWTH -> "TB3";
 
                     case GROWTH_IN_TWO_STEPS -> "TB4";
+
+                    case TURNS_AFTER_A_RAISE -> "TC1";
 
                     default -> null;
                 });
@@ -122,6 +125,11 @@ public enum Trait {
                 recipe.troubles() == Troubles.Kind.PAUSED_LEADER_AT_THE_GROWTH && traffic.hasLateUses();
             case GROWTH_IN_TWO_STEPS ->
                 recipe.troubles() == Troubles.Kind.GROWTH_IN_TWO_STEPS && traffic.hasEventTime();
+            case TURNS_AFTER_A_RAISE ->
+                recipe.raisesLevel()
+                        && !recipe.hasLateWorkers()
+                        && traffic.growth() == Growth.NONE
+                        && LOOKUP_BEHIND_A_KEY_BY.isIn(recipe);
             case LOST_TICKS -> recipe.troubles() == Troubles.Kind.LOST_TICKS;
             case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && recipe.goesByArrival();
         };
