@@ -49,8 +49,6 @@ public enum Trait {
 
                     case GROWTH_IN_TWO_STEPS -> "TB4";
 
-                    case TURNS_AFTER_A_RAISE -> "TC1";
-
                     default -> null;
                 });
     }
