@@ -618,8 +618,12 @@
 - [TA3. Four losses passed `JsonCodec`'s comparison](bugs/bug-TA3-json-losses-that-passed.md)
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
+- [TB1. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB1-a-partition-from-level-two.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
+- [TB2. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB2-steps-from-the-floor.md)
 - [TB2. The way out of a blocked `joinAsOf` table blocked again](bugs/bug-TB2-way-out-blocks-again.md)
+- [TB3. A leader that was paused at a growth logged an old cut](bugs/bug-TB3-a-paused-leaders-cut.md)
+- [TB4. A backlog over two growths sent sound events to the late topic](bugs/bug-TB4-two-growths-in-a-backlog.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)

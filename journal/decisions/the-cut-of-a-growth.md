@@ -35,6 +35,19 @@ These were weighed against the code or in `verify/model/cuts.pml`, and not built
 Two things were built first and then replaced, since a second reader showed that the job could know better. At 39b731900 only the leader polled, so its death just before a growth lost the cut.
 And a partition's own watermark came only from readers that had risen above their floors, so after a second growth a late event could count. An added source now keeps that watermark beside its own.
 
+## What an outside test then found
+Four wrong answers, on real processes. Each is mended, and its script now passes.
+
+| find | before | cause | mend |
+| --- | --- | --- | --- |
+| [TB4](../bugs/bug-TB4-two-growths-in-a-backlog.md) | 616 of 2,400 sound events were late | A new source judged records from before the cut by the floor. | The floor holds from the cut on, and such records go to the earlier source. |
+| [TB2](../bugs/bug-TB2-steps-from-the-floor.md) | 26 of 120 | It also stepped on from the floor for them. | Before the cut it goes by its partition alone. |
+| [TB1](../bugs/bug-TB1-a-partition-from-level-two.md) | 25 of 41 late events counted | A source from level 2 never kept its partition's watermark. | Every added source does. |
+| [TB3](../bugs/bug-TB3-a-paused-leaders-cut.md) | 58 of 120 counted | The leader logged its own old ends. | Standbys offer theirs. |
+
+We first mended TB4 by the floor alone. That passed the script, but the returning key's old records still ran after everything else, and the twins showed one of them a later broadcast table (`GROWTH_IN_TWO_STEPS`, seed 4).
+For TB3 the leader could have asked the standbys before it follows. A standby that is down would then stop the stage for a timeout at every growth.
+
 ## What it costs
 Each controller asks for the ends of each input with event time ten times a second, through the poller that writes ticks. Nothing is logged until a topic grows.
 A range that is behind reads one batch of each source again at the cut. A new source waits for the cut, which is before the ends that its gate waits for anyway.
@@ -42,4 +55,5 @@ Until its partition has passed the floor, it works out two watermarks for each r
 
 ## What remains
 - A range that keeps up may have gone by records from after the last poll, up to about 100 ms of them. One that is behind has not.
-- There is no cut if no controller that ran just before the growth lives to lead afterwards, or if the job starts from a savepoint from before the growth.
+- There is no cut if no controller that ran just before the growth lives to tell a leader before the job follows, or if the job starts from a savepoint from before the growth.
+- A partition that was added below level 3 has its own watermark only from the records that were read after the upgrade. If it has had none, an event that is late only there counts.

@@ -1,5 +1,6 @@
 // The second half of growth.pml: the watermark with which a new source begins. A range reads two partitions, the second behind a gate,
 // when its topic grows. It may be any distance behind, and may fail over. The leader takes ends, and may be replaced.
+// The new source reads the first partition too, from where the range had stopped, and may find records there from before the cut.
 // Times rise with offsets, so a partition's watermark at an offset is that offset.
 
 mtype = {
@@ -8,6 +9,8 @@ mtype = {
     commitFloor,      // without it: noneTooLate
     lowestOfSources,  // without it: noneTooLate
     awaitFloor,       // without it: asInCalm
+    floorFromCut,     // without it: noneTooLate
+    takeOffers,       // without it: asInCalm
     logCutAtOnce,     // without it: asInCalm
     noBarrier,        // without it: finishes
     endAtLogEnd       // without it: finishes
@@ -31,8 +34,12 @@ byte calmAtGrowth, calmAtDenial;
 byte asked[2], denied[2], cut[2];
 bool isAsking, hasSeen, isLogged;
 
+// What a standby that was never paused had at its last denial.
+byte standby[2];
+
 byte offset[2], committedOffset[2];
 bool counted[2];
+byte ownOffset;
 byte closing, floor = UNSET, committedFloor = UNSET;
 
 // How far the home partition must have come before the gate lets the second one through.
@@ -85,11 +92,18 @@ end:
         calmAtDenial = greater(calmAtDenial, lesser(denied[0], denied[1]));
         if :: has(logCutAtOnce) -> logCut() :: else fi
     }
+    // The standby's offer comes before the job follows. The leader's own ends may be much older.
+    :: d_step { grown && isLogged && !followed && !lost && (standby[0] > cut[0] || standby[1] > cut[1]) && calmAtDenial < calmAtGrowth ->
+        calmAtDenial = calmAtGrowth;
+        if :: has(takeOffers) -> cut[0] = greater(cut[0], standby[0]); cut[1] = greater(cut[1], standby[1]) :: else fi
+    }
     :: d_step { faults > 0 -> faults--; isAsking = false; hasSeen = false; denied[0] = 0; denied[1] = 0 }
     // A worker has seen the growth too.
     :: d_step { grown && !followed ->
         if :: !isLogged -> logCut() :: else fi;
         followed = true; hasSeen = true; isAsking = false;
+        standby[0] = 0; standby[1] = 0;
+        ownOffset = committedOffset[0];
         closing = lesser(committedOffset[0], committedOffset[1]);
         newEpoch()
     }
@@ -104,8 +118,13 @@ end:
         committedFloor = (has(commitFloor) -> floor : UNSET)
     }
     :: d_step { faults > 0 -> faults--; newEpoch() }
-    // The new source judges its first record.
-    :: d_step { followed && !judged && (hasFloor || !has(awaitFloor)) ->
+    // The new source takes a record from before the cut, once its gate has seen the earlier sources at their ends.
+    :: d_step { followed && !judged && ownOffset < lesser(cut[0], length[0]) && offset[0] == length[0] && offset[1] == length[1] ->
+        promise(noneTooLate, has(floorFromCut) || !hasFloor || floor <= greater(closing, ownOffset));
+        ownOffset++
+    }
+    // It judges its first record from after the cut.
+    :: d_step { followed && !judged && ownOffset >= lesser(cut[0], length[0]) && (hasFloor || !has(awaitFloor)) ->
         judged = true;
         promise(noneTooLate, !hasFloor || greater(closing, floor) <= calmAtGrowth);
         promise(asInCalm, lost || (hasFloor -> greater(closing, floor) : closing) >= calmAtDenial)
@@ -114,6 +133,6 @@ end:
 }
 
 init {
-    d_step { grown = true; calmAtGrowth = lesser(length[0], length[1]) };
+    d_step { grown = true; calmAtGrowth = lesser(length[0], length[1]); standby[0] = length[0]; standby[1] = length[1] };
     timeout -> promise(finishes, judged && offset[0] == length[0] && offset[1] == length[1])
 }

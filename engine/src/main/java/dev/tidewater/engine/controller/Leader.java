@@ -246,6 +246,7 @@ final class Leader implements RpcEndpoint.Handler {
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(heartbeats::onBusy);
             case Message.Died report -> hungCalls.onDied(report);
             case Message.TimedOut report -> onTimedOut(report);
+            case Message.GrowthSeen offer -> remedies.onGrowthSeen(offer);
             case Message.ProgressWanted wish -> progressRelay.onWanted(wish);
             case Message.Assignment _,
                     Message.Unchanged _,

@@ -24,6 +24,13 @@ public record GrowthCut(@Field(1) List<Long> ends) {
         return partition < ends.size() ? ends.get(partition) : 0;
     }
 
+    /** Each end came before a denial, so the later of two is still before the growth. Both must be of the same number of partitions. */
+    public GrowthCut orLater(GrowthCut other) {
+        return new GrowthCut(IntStream.range(0, ends.size())
+                .mapToObj(each -> Math.max(endOf(each), other.endOf(each)))
+                .toList());
+    }
+
     /** With the end of one partition changed. */
     public GrowthCut withEndOf(int partition, LongUnaryOperator change) {
         return new GrowthCut(IntStream.range(0, ends.size())

@@ -8,6 +8,9 @@ import java.util.NavigableMap;
  * Picks the records of a partition that belong to one source of one home. Every record belongs to exactly one, whenever it is read:
  * a number of partitions counts for it only from that {@linkplain Growth#starts growth's start} on.
  *
+ * <p>A key can come back to a partition. What it has there before that growth's {@link GrowthCut} was sent by an earlier number, and belongs to
+ * the source that would have taken it in a job that kept up.
+ *
  * <p>A record that fits no number, or has no key that a partitioner places, belongs to the partition's first source of the home
  * that is its own number modulo the homes.
  */
@@ -19,6 +22,7 @@ public final class SourceFilter {
     private final boolean takesStrays;
     private final List<NavigableMap<Integer, Long>> starts;
     private final long lastStart;
+    private final long[] cutEnds;
 
     public SourceFilter(PartitionHistory history, Partitioner partitioner, int home, Source source) {
         this.history = history;
@@ -31,6 +35,9 @@ public final class SourceFilter {
                 .toList();
         this.lastStart =
                 starts.stream().flatMap(offsets -> offsets.values().stream()).reduce(0L, Math::max);
+        this.cutEnds = history.growths().stream()
+                .mapToLong(growth -> growth.cut().orElse(GrowthCut.UNSEEN).endOf(source.partition()))
+                .toArray();
     }
 
     /** @param hash the key's {@linkplain Keys#hash place within its partition} */
@@ -39,7 +46,11 @@ public final class SourceFilter {
             return takesStrays;
         }
         int placement = Keys.hashBy(partitioner, bytes, keyStart, keyLength);
-        int generation = history.generationOf(placement, source.partition(), growthsBefore(hash, offset));
+        int generation = history.generationOf(placement, source.partition(), growthsBefore(hash, offset, true));
+        if (generation < 0) {
+            // Where Kafka has lost records that no range had read, newer ones can lie before the cut.
+            generation = history.generationOf(placement, source.partition(), growthsBefore(hash, offset, false));
+        }
         for (int missed = 1; generation < 0 && missed <= starts.size(); missed++) {
             if (history.wasMissed(missed)
                     && history.places(missed, placement, source.partition())
@@ -52,9 +63,12 @@ public final class SourceFilter {
                 : generation == source.generation() && Integer.remainderUnsigned(placement, history.homes()) == home;
     }
 
-    private int growthsBefore(int hash, long offset) {
+    private int growthsBefore(int hash, long offset, boolean byCuts) {
         int count = starts.size();
-        while (count > 0 && (history.wasMissed(count) || !hasStarted(count, hash, offset))) {
+        while (count > 0
+                && (history.wasMissed(count)
+                        || !hasStarted(count, hash, offset)
+                        || (byCuts && offset < cutEnds[count - 1]))) {
             count--;
         }
         return count;

@@ -1,8 +1,10 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -365,4 +367,12 @@ public sealed interface Message {
             @Field(2) Address from,
             @Field(3) long clockMillis,
             @Field(4) long forMillis) implements Notice {}
+
+    /** A standby to the other controllers: it has seen an input grow, and has later ends from before that than the control log has. */
+    @Case(900)
+    record GrowthSeen(
+            @Field(1) String instance,
+            @Field(2) String topic,
+            @Field(3) TopicId topicId,
+            @Field(4) GrowthCut cut) implements Notice {}
 }

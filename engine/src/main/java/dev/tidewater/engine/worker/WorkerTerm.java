@@ -347,6 +347,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                     Message.TimedOut _,
                     Message.Trial _,
                     Message.GraphOffer _,
+                    Message.GrowthSeen _,
                     Message.Unfit _ -> {}
         }
     }

@@ -76,6 +76,24 @@ class GrowthCutTest {
         }
 
         @Test
+        void aStandbyOffersItToALeaderThatWasPaused() {
+            startOneWorker();
+            stopWorkers();
+            Address leader = operator.status().orElseThrow().controller();
+            Runnable wake = cluster.machineAt(leader).orElseThrow().loop().pause();
+            send(keyIn(0, 1), "500");
+            pass(1);
+            cluster.kafka().grow(INPUT, 2);
+            wake.run();
+            pass(30);
+            assertThat(operator.status().orElseThrow().controller()).isEqualTo(leader);
+            sendAroundTheCut();
+            startWorkers();
+
+            assertCounted(500L, 600L, 900L);
+        }
+
+        @Test
         void theCutGoesThroughASplitAndAMerge() {
             blockBeforeTheCut();
             for (Command move : List.of(new Command.Split(Optional.empty()), new Command.Merge(Optional.empty()))) {
@@ -240,6 +258,108 @@ class GrowthCutTest {
             assertCounted(100L, 400L, 500L);
         }
 
+        /** The key is in partition 0 by two partitions and by four, but not by three. */
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void aKeyThatComesBackIsNotJudgedByTheCutForWhatItSentBefore(boolean blocks) {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            stopWorkers();
+            String returned = firstKey(key -> scenario.partitionOf(key, 4) == 0 && scenario.partitionOf(key, 3) != 0);
+            send(returned, "100");
+            send(returned, blocks ? "200!" : "200");
+            send(returned, "150");
+            sendTo(0, "500");
+            sendTo(1, "500");
+            growTo(3);
+            sendTo(2, "500");
+            growTo(4);
+            send(returned, "400");
+            send(returned, "600");
+            startWorkers();
+            order(new Remedy.FollowInput("", List.of(3, 4)));
+            pass(30);
+            restart(cluster.workers());
+            mend();
+
+            assertCounted(100L, 200L, 500L, 500L, 500L, 600L);
+        }
+
+        @Test
+        void itsRecordsKeepTheirOrderThroughBothGrowths() {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            stopWorkers();
+            String returned = firstKey(key -> scenario.partitionOf(key, 4) == 0 && scenario.partitionOf(key, 3) != 0);
+            for (int partitions = 2; partitions < 4; partitions++) {
+                send(returned, partitions + "00");
+                pass(2);
+                growTo(partitions + 1);
+            }
+            send(returned, "400");
+            startWorkers();
+            order(new Remedy.FollowInput("", List.of(3, 4)));
+            pass(60);
+
+            assertThat(counts()).containsExactly(200L, 300L, 400L);
+        }
+
+        @Test
+        void aRecordOfTheNewNumberCountsWhereALostTailHasPutItBeforeTheCut() {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            stopWorkers();
+            sendTo(1, "50");
+            sendTo(1, "60");
+            growTo(3);
+            cluster.kafka().partitions(INPUT).get(1).truncate(1);
+            send(firstKey(key -> scenario.partitionOf(key, 2) == 0 && scenario.partitionOf(key, 3) == 1), "100");
+            startWorkers();
+
+            assertCounted(50L, 100L);
+        }
+
+        @Test
+        void aRangeThatIsStillBeforeOneCutFollowsAGrowthThatNobodySaw() {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            sendTo(0, "50!");
+            sendTo(1, "60!");
+            sendTo(0, "500");
+            sendTo(1, "500");
+            growTo(3);
+            cluster.machines().forEach(Machine::kill);
+            growTo(6);
+            sendTo(5, "600");
+            cluster.controllers().forEach(cluster::boot);
+            startWorkers();
+            order(new Remedy.FollowInput("", List.of(6)));
+            mend();
+
+            assertCounted(50L, 60L, 500L, 500L, 600L);
+        }
+
+        @Test
+        void aPartitionThatWasAddedAtLevelTwoHasItsOwnWatermarkAtTheNextGrowth() {
+            cluster.pinFeatureLevel(2);
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            growTo(3);
+            sendTo(0, "100");
+            sendTo(1, "100");
+            sendTo(2, "500");
+            cluster.unpinFeatureLevel();
+            order(new Remedy.RaiseFeatureLevel(Optional.empty()));
+            pass(10);
+            growTo(4);
+            order(new Remedy.FollowInput("", List.of()));
+            String moved = firstKey(key -> scenario.partitionOf(key, 4) == 2 && scenario.partitionOf(key, 3) != 2);
+            send(moved, "200");
+            send(moved, "600");
+
+            assertCounted(100L, 100L, 500L, 600L);
+        }
+
         @Test
         void whatOneHomeBroughtToAPartitionMakesNoEventOfAnotherLate() {
             cluster.kafka().grow(INPUT, 2);
@@ -278,6 +398,26 @@ class GrowthCutTest {
             startWorkers();
 
             assertCounted(0L, 100L, 200L, 300L, 400L, 490L);
+        }
+
+        /** Partition 1 comes to 299 in two steps, and partition 0 to 399. A third step from there would be too far for 450. */
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void recordsFromBeforeTheCutDoNotStepOnFromIt(boolean isDown) {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            List.of("300", "400").forEach(millis -> sendTo(0, millis));
+            List.of("0", "100").forEach(millis -> sendTo(1, millis));
+            if (isDown) {
+                stopWorkers();
+            }
+            sendTo(1, "5000");
+            sendTo(1, "5001");
+            growTo(3);
+            send(firstKey(key -> scenario.partitionOf(key, 2) == 0 && scenario.partitionOf(key, 3) == 1), "450");
+            startWorkers();
+
+            assertCounted(0L, 100L, 300L, 400L, 450L, 5000L, 5001L);
         }
     }
 

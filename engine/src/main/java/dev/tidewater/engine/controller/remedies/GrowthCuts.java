@@ -5,6 +5,7 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.util.List;
 import java.util.NavigableMap;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 
 /**
  * Logs the {@link GrowthCut}s of the inputs with event time. It does so as soon as the leader sees a growth, since the job follows only once
- * a worker has seen it too, and this leader may be gone by then.
+ * a worker has seen it too, and this leader may be gone by then. A leader that was paused has old ends, so it also takes those that standbys offer.
  */
 final class GrowthCuts {
     private final LeaderContext context;
@@ -28,11 +29,19 @@ final class GrowthCuts {
             return;
         }
         JobTopology.Input input = inputOf(stage);
-        List<GrowthCut> cuts = List.copyOf(loggedAnd(context.ticker().beforeGrowths(input.topic()).stream(), input)
-                .values());
-        if (!cuts.equals(input.state().pendingCuts())) {
-            context.decisions()
-                    .decide(new ControlEvent.InputChanged(stage, input.state().withPendingCuts(cuts)));
+        log(stage, cutsOf(context.ticker().beforeGrowths(input.topic()).stream(), input));
+    }
+
+    void onOffer(Message.GrowthSeen offer) {
+        JobTopology layout = context.state().layout();
+        for (int stage = 0; stage < layout.inputs().size(); stage++) {
+            JobTopology.Input input = inputOf(stage);
+            if (offer.instance().equals(layout.instance())
+                    && offer.topic().equals(input.topic())
+                    && !offer.topicId().contradicts(input.state().topicId())
+                    && hasCuts(stage)) {
+                log(stage, Stream.of(offer.cut()));
+            }
         }
     }
 
@@ -43,20 +52,30 @@ final class GrowthCuts {
         }
         JobTopology.Input input = inputOf(stage);
         Stream<TopicEnds> latest = context.ticker().lastBeforeGrowth(input.topic(), partitions).stream();
-        return Optional.of(loggedAnd(latest, input).headMap(partitions, true).values().stream()
+        return Optional.of(loggedAnd(cutsOf(latest, input), input).headMap(partitions, true).values().stream()
                 .reduce(GrowthCut.UNSEEN, (_, later) -> later));
     }
 
-    /** By their numbers of partitions, without those of growths that the job has followed. A reset may have changed one that is logged. */
-    private static NavigableMap<Integer, GrowthCut> loggedAnd(Stream<TopicEnds> seen, JobTopology.Input input) {
+    private void log(int stage, Stream<GrowthCut> seen) {
+        JobTopology.Input input = inputOf(stage);
+        List<GrowthCut> cuts = List.copyOf(loggedAnd(seen, input).values());
+        if (!cuts.equals(input.state().pendingCuts())) {
+            context.decisions()
+                    .decide(new ControlEvent.InputChanged(stage, input.state().withPendingCuts(cuts)));
+        }
+    }
+
+    /** By their numbers of partitions, without those of growths that the job has followed. */
+    private static NavigableMap<Integer, GrowthCut> loggedAnd(Stream<GrowthCut> seen, JobTopology.Input input) {
         NavigableMap<Integer, GrowthCut> cuts = new TreeMap<>();
-        Stream<GrowthCut> ofThisTopic = seen.filter(
-                        ends -> !ends.topicId().contradicts(input.state().topicId()))
-                .map(ends -> new GrowthCut(
-                        ends.offsets().stream().map(end -> Math.max(end, 0)).toList()));
-        Stream.concat(input.state().pendingCuts().stream(), ofThisTopic)
-                .forEach(cut -> cuts.putIfAbsent(cut.partitions(), cut));
+        Stream.concat(input.state().pendingCuts().stream(), seen)
+                .forEach(cut -> cuts.merge(cut.partitions(), cut, GrowthCut::orLater));
         return cuts.tailMap(input.topicPartitions(), true);
+    }
+
+    private static Stream<GrowthCut> cutsOf(Stream<TopicEnds> seen, JobTopology.Input input) {
+        return seen.filter(ends -> !ends.topicId().contradicts(input.state().topicId()))
+                .map(TopicEnds::asCut);
     }
 
     private boolean hasCuts(int stage) {

@@ -17,6 +17,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.GrowthSighting;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.Report;
@@ -87,6 +88,10 @@ public final class GrowthFollower {
                 tick();
             });
         }
+    }
+
+    void onSeen(Message.GrowthSeen offer) {
+        cuts.onOffer(offer);
     }
 
     void tick() {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.StuckWorkers;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.protocol.AppliedRemedy;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Report;
@@ -98,6 +99,10 @@ public final class Remedies {
     public void onReport(Report report) {
         growths.onReport(report);
         beliefs.onReport(report);
+    }
+
+    public void onGrowthSeen(Message.GrowthSeen offer) {
+        growths.onSeen(offer);
     }
 
     public void tick() {

@@ -2,11 +2,13 @@ package dev.tidewater.engine.controller.ticks;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
@@ -20,8 +22,11 @@ import dev.tidewater.engine.time.ticks.TopicEnds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Confirms the ends of a job's inputs once in each {@link Tick#INTERVAL}. It lasts as long as its controller, through every change of leader.
@@ -47,14 +52,20 @@ public final class Ticker {
     private final Ports ports;
     private final Topics topics;
     private final boolean writesTicks;
+    private final RpcEndpoint exchange;
+    private final List<Address> controllers;
     private final TickClock clock;
     private final TickWriter writer;
     private final Map<String, EndPoller> inputs = new TreeMap<>();
     private final List<EndPoller> tables;
 
+    /** The inputs with event time. */
+    private final Set<String> timed = new TreeSet<>();
+
     /** By topic and by its number of partitions, the ends that came with the last denial that it had more. */
     private final Map<String, TreeMap<Integer, TopicEnds>> denied = new TreeMap<>();
 
+    private List<JobTopology.Input> logged = List.of();
     private String instance = "";
     private Recall recall = Recall.DONE;
     private boolean wasAnswered = true;
@@ -66,10 +77,15 @@ public final class Ticker {
             Ports ports, Settings settings, Topics topics, Job job, RpcEndpoint exchange, List<Address> controllers) {
         this.ports = ports;
         this.topics = topics;
+        this.exchange = exchange;
+        this.controllers = controllers;
         this.writesTicks = Topics.hasTicks(job);
         this.clock = new TickClock(ports.loop(), exchange, settings, controllers);
         this.writer = new TickWriter(ports, new Partition(topics.ticks(), 0));
         for (Stage<?, ?> stage : job.stages()) {
+            if (!stage.isInternal() && stage.eventTime() != null) {
+                timed.add(stage.input());
+            }
             if (!stage.isInternal() && (writesTicks || stage.eventTime() != null)) {
                 inputs.put(stage.input(), new EndPoller(ports, stage.input()));
             }
@@ -91,6 +107,8 @@ public final class Ticker {
     public void follow(JobTopology layout) {
         instance = layout.instance();
         hasLevel = layout.has(Feature.TICKS);
+        logged = layout.inputs();
+        logged.forEach(this::forgetLoggedCuts);
         if (!isRunning) {
             tick();
         }
@@ -139,9 +157,33 @@ public final class Ticker {
                 inputs.values(),
                 ends -> EndPoller.pollCut(tables, cut -> {
                     ends.forEach(this::noteDenial);
+                    logged.forEach(this::offerCuts);
                     asked.ifPresent(reading -> write(reading, ends, cut));
                     ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
                 }));
+    }
+
+    /** A reset may lower a cut that is logged, and this controller must not then raise it again. */
+    private void forgetLoggedCuts(JobTopology.Input input) {
+        for (GrowthCut cut : input.state().pendingCuts()) {
+            lastBeforeGrowth(input.topic(), cut.partitions())
+                    .filter(own -> cut.orLater(own.asCut()).equals(cut))
+                    .ifPresent(_ ->
+                            Objects.requireNonNull(denied.get(input.topic())).remove(cut.partitions()));
+        }
+    }
+
+    /** The leader may have been paused while the topic grew. An offer is repeated until the log has it, or the job has followed. */
+    private void offerCuts(JobTopology.Input input) {
+        for (TopicEnds ends : beforeGrowths(input.topic())) {
+            if (ends.offsets().size() >= input.topicPartitions() && timed.contains(input.topic())) {
+                Message.GrowthSeen offer =
+                        new Message.GrowthSeen(instance, input.topic(), ends.topicId(), ends.asCut());
+                controllers.stream()
+                        .filter(other -> !other.equals(exchange.address()))
+                        .forEach(other -> exchange.send(other, offer));
+            }
+        }
     }
 
     private void noteDenial(TopicEnds ends) {

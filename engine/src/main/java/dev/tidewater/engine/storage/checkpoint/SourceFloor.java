@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  */
 public record SourceFloor(
         @Field(1) Optional<Long> atCut, @Field(2) List<Point> ofPartition) {
+    /** Of a source that was added without a cut, and knows nothing of its partition yet. */
+    public static final SourceFloor NONE = new SourceFloor(Optional.empty(), List.of());
+
     /** The watermark that a partition has at an offset. */
     public record Point(@Field(1) long offset, @Field(2) long watermark) {
         /** The highest that any of these shows there. */

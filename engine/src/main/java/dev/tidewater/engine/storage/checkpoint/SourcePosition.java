@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * @param loadEnd for a table that is loading, where its partition ended when the load began; or 0
  * @param pendingTombstones those at or beyond the offset that delete rows which the load has taken
  * @param confirmation for the home partition of a range that reads an input for a join. It holds for all of the range's sources
- * @param floor for a source that a growth with a cut has added
+ * @param floor for an added source of an input with event time, from feature level 3
  */
 public record SourcePosition(
         @Field(3) long offset,

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time.ticks;
 
+import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.TopicId;
@@ -65,5 +66,10 @@ public record TopicEnds(
 
     private boolean isOf(Partition partition) {
         return topic.equals(partition.topic()) && !topicId.contradicts(partition.topicId());
+    }
+
+    /** For a growth that came after these were confirmed. A partition that never answered counts as empty. */
+    public GrowthCut asCut() {
+        return new GrowthCut(offsets.stream().map(end -> Math.max(end, 0)).toList());
     }
 }

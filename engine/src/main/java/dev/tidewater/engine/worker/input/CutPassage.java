@@ -13,8 +13,11 @@ import java.util.List;
  *
  * <p>Each earlier source reads up to the cut, and pauses there until its records are processed. Its watermark then counts for the
  * {@linkplain SourceQueue#floor floor} of the new sources, and it goes on. It must not wait for the others, since their
- * {@link GenerationGate} may wait for it. The new sources take no record until all have been counted, because their steps and leaps are
- * measured from the floor.
+ * {@link GenerationGate} may wait for it. A new source reads no further than the cut until all have been counted, because its steps and leaps
+ * are measured from the floor.
+ *
+ * <p>The floor holds only from there on. A new source begins where the range had stopped, and before the cut it goes by its partition's
+ * own records, so it comes to the cut as it would have begun there.
  *
  * <p>A commit has the floor together with the offsets. So a new owner need only count each source again, where it is or at the cut.
  */
@@ -41,8 +44,7 @@ final class CutPassage {
         this.fetcher = fetcher;
         this.backoff = new Backoff(loop);
         for (SourceQueue source : own) {
-            source.floor = start.positionIn(source.source).floor();
-            source.awaitsFloor = true;
+            source.queue.awaitsFloor = true;
         }
         // Every later epoch of the range comes here too, and keeps what it has read of its home partition before it
         // began.
@@ -53,34 +55,42 @@ final class CutPassage {
 
     /** The offset before which it has a source pause, if any. */
     long pauseOf(SourceQueue source) {
-        if (uncounted.contains(source)) {
-            return endOf(source);
-        }
-        return own.contains(source) && source.awaitsFloor ? 0 : Long.MAX_VALUE;
+        // One that awaits a floor itself has an earlier cut to pass first.
+        boolean pauses = source.queue.awaitsFloor ? own.contains(source) : uncounted.contains(source);
+        return pauses ? endOf(source) : Long.MAX_VALUE;
     }
 
     /** Counts the sources that have come to the cut, and returns whether any pause has ended. It may cost calls of the job's function. */
     boolean advance() {
-        int before = uncounted.size();
+        boolean hasAdvanced = false;
         for (SourceQueue source : List.copyOf(uncounted)) {
-            if (!source.awaitsFloor && source.queue.position() >= endOf(source)) {
+            if (!source.queue.awaitsFloor && hasComeToCut(source)) {
                 count(source, source.queue.watermark());
-            } else if (!asking && source.queue.readOffset() < endOf(source) && !source.queue.isBehind()) {
-                askWhetherItGoesThatFar(source);
+                hasAdvanced = true;
             }
         }
-        if (isDone()) {
-            own.forEach(SourceQueue::onFloorKnown);
+        for (SourceQueue source : own) {
+            if (source.queue.awaitsFloor && hasComeToCut(source) && uncounted.isEmpty() && source.queue.isEmpty()) {
+                source.onFloorKnown();
+                hasAdvanced = true;
+            }
         }
-        return isDone() || uncounted.size() < before;
+        return hasAdvanced;
     }
 
     boolean isDone() {
-        return uncounted.isEmpty();
+        return uncounted.isEmpty() && own.stream().noneMatch(source -> source.queue.awaitsFloor);
     }
 
     void close() {
         closed = true;
+    }
+
+    private boolean hasComeToCut(SourceQueue source) {
+        if (!asking && source.queue.readOffset() < endOf(source) && !source.queue.isBehind()) {
+            askWhetherItGoesThatFar(source);
+        }
+        return source.queue.position() >= endOf(source);
     }
 
     private void count(SourceQueue earlier, long watermark) {

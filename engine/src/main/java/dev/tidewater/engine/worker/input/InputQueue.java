@@ -163,6 +163,12 @@ public final class InputQueue implements RangeInput {
     /** It takes no record from here on, until its range has passed the cut of a growth. */
     private long pauseOffset = Long.MAX_VALUE;
 
+    /** Whether a growth has added it, so that its watermark may be above its partition's own. It is set before the start. */
+    boolean isAdded;
+
+    /** Whether it has yet to pass the cut of that growth; see {@link CutPassage}. */
+    boolean awaitsFloor;
+
     /** Whether the epoch of the record before its offset has been asked for. */
     boolean lookedBack;
 
@@ -187,11 +193,8 @@ public final class InputQueue implements RangeInput {
         appendTimes = new AppendTimes(checkpoint);
         checkedVisit = 0;
         readWatermark = Watermark.of(checkpoint.watermark());
-        readOfPartition = checkpoint
-                .source()
-                .floor()
-                .map(floor -> Watermark.of(SourceFloor.Point.highestAt(readOffset, floor.ofPartition())))
-                .orElse(null);
+        SourceFloor floor = checkpoint.source().floor().orElse(SourceFloor.NONE);
+        readOfPartition = isAdded ? Watermark.of(SourceFloor.Point.highestAt(readOffset, floor.ofPartition())) : null;
         nextRecordBytes = 0;
         problem = Optional.empty();
         retryAtNanos = Long.MIN_VALUE;
@@ -345,6 +348,10 @@ public final class InputQueue implements RangeInput {
     public Watermark lazyWatermark() {
         Share head = shares.peekFirst();
         return head == null || head.before == null ? readWatermark : head.before[head.taken];
+    }
+
+    boolean hasWatermark() {
+        return rule != null;
     }
 
     /** The watermark at its position by its partition's records alone. It may cost a call of the job's function. */
@@ -764,7 +771,9 @@ public final class InputQueue implements RangeInput {
             Watermark before = from.source().leads().isEmpty()
                     ? readWatermark
                     : readWatermark.raisedTo(from.source().watermarkAt(offset));
-            if (offset >= readOffset && clock.questions(before, after, records, i, keepingUp.hasMet(offset))) {
+            // Before the cut, what it has from its range must not lengthen a step or hide a leap.
+            Watermark measuredFrom = awaitsFloor && readOfPartition != null ? readOfPartition : before;
+            if (offset >= readOffset && clock.questions(measuredFrom, after, records, i, keepingUp.hasMet(offset))) {
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;
@@ -772,11 +781,13 @@ public final class InputQueue implements RangeInput {
             if (beforeAll != null) {
                 beforeAll[i] = before;
             }
-            readWatermark = clock.raise(before, after, records, i);
             if (ofPartition != null && readOfPartition != null) {
                 ofPartition[count] = readOfPartition;
                 readOfPartition = clock.raise(readOfPartition, after, records, i);
             }
+            readWatermark = awaitsFloor && readOfPartition != null
+                    ? readOfPartition.raisedTo(before.atLeast())
+                    : clock.raise(before, after, records, i);
             if (isOwn(batch, i) && (!whole || clock.isEvent(records, i))) {
                 beforeEach[count] = before;
                 afterEach[count] = readWatermark;

@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.SourceStatus;
 import dev.tidewater.engine.protocol.Wait;
@@ -58,6 +59,10 @@ public final class MergedInput implements RangeInput {
         this.fetcher = fetcher;
         this.sources = sources;
         this.frontier = Watermark.of(start.watermark());
+        for (SourceQueue added : sources.subList(1, sources.size())) {
+            added.floor = start.positionIn(added.source).floor();
+            added.queue.isAdded = true;
+        }
         List<SourceQueue> earlier = new ArrayList<>();
         sources.stream()
                 .collect(Collectors.groupingBy(each -> each.source.generation(), TreeMap::new, Collectors.toList()))
@@ -287,7 +292,7 @@ public final class MergedInput implements RangeInput {
                     queue.watermark(),
                     queue.readEnds(),
                     queue.futureRecord(),
-                    sources.get(i).floorAtPosition()));
+                    sources.get(i).floorAtPosition(fetcher.layout().has(Feature.GROWTH_CUTS))));
         }
         return advances;
     }

@@ -14,28 +14,31 @@ final class SourceQueue {
     /** How many of its queue's batches have turns. */
     int admitted;
 
-    /** Present if a growth with a cut has added it. Its {@link CutPassage} works that out. */
+    /** Absent for the home partition, and until a source that was added without a cut has first been committed with one. */
     Optional<SourceFloor> floor = Optional.empty();
-
-    boolean awaitsFloor;
 
     SourceQueue(Source source, InputQueue queue) {
         this.source = source;
         this.queue = queue;
     }
 
-    /** It has taken no record since it was started, so the floor holds for them all. */
+    /** It has processed its records from before the cut, and the floor holds for all others. */
     void onFloorKnown() {
         if (!queue.isEmpty()) {
             throw new IllegalStateException(queue.range() + " took records before its floor was known");
         }
-        awaitsFloor = false;
+        queue.awaitsFloor = false;
         queue.raiseWatermark(floor.flatMap(SourceFloor::atCut).orElseThrow());
     }
 
-    /** For a checkpoint at its queue's position. */
-    Optional<SourceFloor> floorAtPosition() {
-        return floor.map(it -> it.advancedTo(queue.position(), queue.watermarkOfPartition()));
+    /**
+     * For a checkpoint at its queue's position.
+     *
+     * @param mayBegin whether the job's level allows one for a source that has had none. The next growth needs its partition's watermark
+     */
+    Optional<SourceFloor> floorAtPosition(boolean mayBegin) {
+        return floor.or(() -> Optional.of(SourceFloor.NONE).filter(_ -> mayBegin && queue.hasWatermark()))
+                .map(it -> it.advancedTo(queue.position(), queue.watermarkOfPartition()));
     }
 
     /** The first batch with no turn. */

@@ -44,11 +44,6 @@ public enum Trait {
                 switch (this) {
                     case LOOKUP_BY_A_TIMER -> "KN4b";
 
-
-                    case PAUSED_LEADER_AT_THE_GROWTH -> "TB3";
-
-                    case GROWTH_IN_TWO_STEPS -> "TB4";
-
                     default -> null;
                 });
     }
