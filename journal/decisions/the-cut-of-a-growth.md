@@ -45,7 +45,8 @@ Four wrong answers, on real processes. Each is mended, and its script now passes
 | [TB1](../bugs/bug-TB1-a-partition-from-level-two.md) | 25 of 41 late events counted | A source from level 2 never kept its partition's watermark. | Every added source does. |
 | [TB3](../bugs/bug-TB3-a-paused-leaders-cut.md) | 58 of 120 counted | The leader logged its own old ends. | Standbys offer theirs. |
 
-We first mended TB4 by the floor alone. That passed the script, but the returning key's old records still ran after everything else, and the twins showed one of them a later broadcast table (`GROWTH_IN_TWO_STEPS`, seed 4).
+We first mended TB4 by the floor alone. That passed the script, but the returning key's old records still ran after its newer ones. When the twins showed such a record a later broadcast table (`GROWTH_IN_TWO_STEPS`, seed 4), we blamed that order.
+The seed still failed once it was mended. The turns and the windows found a record's source by its partition, and after two growths a range can read one partition in two sources.
 For TB3 the leader could have asked the standbys before it follows. A standby that is down would then stop the stage for a timeout at every growth.
 
 ## What it costs

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
-/** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. */
+/** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. After two growths, several of those can read one partition. */
 final class InputTurns implements TurnSource {
     private final List<PartitionTurns> sources;
     private final ConfirmedEnds ends;
@@ -32,12 +32,17 @@ final class InputTurns implements TurnSource {
 
     @Override
     public Turn turnOf(int partition, Records records, int index) {
-        return of(partition).turnAt(records.offsets()[index]);
+        return sourceOf(partition, records, index).turnAt(records.offsets()[index]);
     }
 
     @Override
     public boolean admits(InputBatch batch, long offset) {
-        return of(batch.partition()).advanceThrough(offset);
+        boolean admits = true;
+        for (int i = 0; i < sources.size(); i++) {
+            admits &= sources.get(i).partition() != batch.partition()
+                    || sources.get(i).advanceThrough(offset);
+        }
+        return admits;
     }
 
     @Override
@@ -76,11 +81,17 @@ final class InputTurns implements TurnSource {
         return sources.stream().flatMap(source -> source.stepForUnknown().stream());
     }
 
-    private PartitionTurns of(int partition) {
+    /** The first that reads the partition, unless the record is a later one's. */
+    private PartitionTurns sourceOf(int partition, Records records, int index) {
+        PartitionTurns found = null;
         for (int i = 0; i < sources.size(); i++) {
-            if (sources.get(i).partition() == partition) {
-                return sources.get(i);
+            PartitionTurns source = sources.get(i);
+            if (source.partition() == partition && (found == null || source.hasQueued(records, index))) {
+                found = source;
             }
+        }
+        if (found != null) {
+            return found;
         }
         throw new IllegalArgumentException("the range reads no partition with the id " + partition);
     }

@@ -105,6 +105,10 @@ final class PartitionTurns implements ReadListener {
         return partition;
     }
 
+    boolean hasQueued(Records records, int index) {
+        return queue.hasQueued(records, index);
+    }
+
     @Override
     public void onRead(
             Records records, long fromOffset, long untilOffset, Watermark @Nullable [] before, boolean hasOwn) {
@@ -259,8 +263,7 @@ final class PartitionTurns implements ReadListener {
 
     private void keepWindows() {
         windows.keepFrom(
-                partition,
-                pending.isEmpty() ? Long.MAX_VALUE : pending.getFirst().offset());
+                queue, pending.isEmpty() ? Long.MAX_VALUE : pending.getFirst().offset());
     }
 
     private static int indexOf(Records records, long offset) {

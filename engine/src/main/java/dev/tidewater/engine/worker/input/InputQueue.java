@@ -329,6 +329,13 @@ public final class InputQueue implements RangeInput {
         return shares.stream().anyMatch(share -> share.batch.records().equals(records));
     }
 
+    /** The sources of a range that read one partition share its batches, and each record is one source's. */
+    public boolean hasQueued(Records records, int index) {
+        return shares.stream()
+                .anyMatch(share -> share.batch.records().equals(records)
+                        && Arrays.binarySearch(share.indices, 0, share.count, index) >= 0);
+    }
+
     /** Whether it has read the record at this offset, and its position has yet to pass that. */
     public boolean hasQueued(long offset) {
         return position() <= offset && offset < readOffset;

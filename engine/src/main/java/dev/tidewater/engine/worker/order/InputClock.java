@@ -114,20 +114,13 @@ public final class InputClock implements Frontier.InputTimes {
         return lowest;
     }
 
-    /** Before a record that has been read. Its other sources count as they are now. */
-    long millisAt(int partition, long offset) {
-        if (behindHeld != null) {
-            // Nobody knows yet which of the records before it will be held.
-            return millis();
-        }
-        long lowest = Long.MAX_VALUE;
-        for (int i = 0; i < sources.size(); i++) {
-            Source source = sources.get(i);
-            long reached = source.steps.advanceTo(source.queue.position());
-            boolean isOwn = source.queue.range().partition() == partition;
-            lowest = Math.min(lowest, isOwn ? source.steps.at(offset) : reached);
-        }
-        return lowest;
+    /** Before a record that has been read. */
+    long millisAt(long offset) {
+        long reached = millis();
+        // Nobody knows yet which of the records before it will be held, or how far its other sources will be by then.
+        return behindHeld != null || sources.size() > 1
+                ? reached
+                : sources.getFirst().steps.at(offset);
     }
 
     /** Whether it depends on earlier stages. */

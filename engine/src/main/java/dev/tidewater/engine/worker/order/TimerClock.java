@@ -39,7 +39,7 @@ public final class TimerClock {
         }
         long inputMillis = inputClock == null
                 ? Long.MIN_VALUE
-                : inputClock.millisAt(batch.partition(), batch.records().offsets()[index]);
+                : inputClock.millisAt(batch.records().offsets()[index]);
         long readMillis = turnMillis - (turnNanos - batch.readNanos()) / NANOS_PER_MILLI;
         return timesOf(inputMillis, readMillis, nowOf(timers));
     }

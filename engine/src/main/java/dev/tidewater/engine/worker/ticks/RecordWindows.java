@@ -7,8 +7,11 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * changes once it has been given. It is always null in a job that does not have {@link Feature#TICKS} yet.
  */
 public final class RecordWindows {
-    private record Source(InputQueue queue, SourceWindows windows) {}
+    /** After two growths a range can read a partition with several queues, which share its windows. */
+    private record Source(List<InputQueue> queues, long[] keptFrom, SourceWindows windows) {
+        int partition() {
+            return queues.getFirst().range().partition();
+        }
+    }
 
     private final List<Source> sources;
     private final Supplier<JobTopology> layout;
@@ -36,17 +44,21 @@ public final class RecordWindows {
             boolean needsCuts,
             LongSupplier sentAfterMillis) {
         this.layout = layout;
-        this.sources = queues.stream()
-                .map(queue -> new Source(
-                        queue,
-                        new SourceWindows(
-                                order,
-                                layout.get().source(queue.range().partition()),
-                                needsCuts,
-                                queue::position,
-                                sentAfterMillis,
-                                offset -> ticksCountFromMillis(queue.range().partition(), offset))))
-                .toList();
+        Map<Integer, List<InputQueue>> byPartition = new LinkedHashMap<>();
+        queues.forEach(queue -> byPartition
+                .computeIfAbsent(queue.range().partition(), _ -> new ArrayList<>())
+                .add(queue));
+        this.sources = new ArrayList<>();
+        byPartition.forEach((partition, readers) -> sources.add(new Source(
+                readers,
+                readers.stream().mapToLong(_ -> Long.MAX_VALUE).toArray(),
+                new SourceWindows(
+                        order,
+                        layout.get().source(partition),
+                        needsCuts,
+                        () -> lowestPositionOf(readers),
+                        sentAfterMillis,
+                        offset -> ticksCountFromMillis(partition, offset)))));
     }
 
     public boolean areRecorded() {
@@ -72,7 +84,7 @@ public final class RecordWindows {
         }
         Source source = sourceOf(batch.partition());
         Records records = batch.records();
-        int index = indexFrom(records, source.queue().position());
+        int index = indexFrom(records, lowestPositionOf(source.queues()));
         while (index < records.count() && admits(batch, index)) {
             index = indexFrom(records, source.windows().endOfWindowAt(records.offsets()[index]));
         }
@@ -82,8 +94,8 @@ public final class RecordWindows {
     /** For a record that is in the range's queue. */
     public @Nullable RecordWindow find(Records records, int index) {
         for (Source source : sources) {
-            if (sources.size() == 1 || source.queue().hasQueued(records)) {
-                return find(source.queue().range().partition(), records, index);
+            if (sources.size() == 1 || source.queues().stream().anyMatch(queue -> queue.hasQueued(records))) {
+                return find(source.partition(), records, index);
             }
         }
         throw new IllegalStateException("offset " + records.offsets()[index] + " is in no queue of its range");
@@ -102,8 +114,18 @@ public final class RecordWindows {
     }
 
     /** Has it remember what it knows of a source from this offset on, until it is given another. It always does from the position on. */
-    public void keepFrom(int partition, long offset) {
-        of(partition).keepFrom(offset);
+    public void keepFrom(InputQueue queue, long offset) {
+        Source source = sourceOf(queue.range().partition());
+        source.keptFrom()[source.queues().indexOf(queue)] = offset;
+        source.windows().keepFrom(Arrays.stream(source.keptFrom()).min().orElseThrow());
+    }
+
+    private static long lowestPositionOf(List<InputQueue> queues) {
+        long lowest = Long.MAX_VALUE;
+        for (InputQueue queue : queues) {
+            lowest = Math.min(lowest, queue.position());
+        }
+        return lowest;
     }
 
     private long ticksCountFromMillis(int partition, long offset) {
@@ -125,7 +147,7 @@ public final class RecordWindows {
 
     private Source sourceOf(int partition) {
         for (Source source : sources) {
-            if (source.queue().range().partition() == partition) {
+            if (source.partition() == partition) {
                 return source;
             }
         }
