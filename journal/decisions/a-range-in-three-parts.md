@@ -16,9 +16,13 @@ Merging the waiting rules came afterwards, and changed fingerprints, since askin
 | question | tried or weighed | chosen |
 | --- | --- | --- |
 | What does `next()` return? | A record that carries the event would allocate for each one. Returning the timer itself would begin loads of timers before the turn's budget is checked, which changes fingerprints. | Constants. The event is the input's head, and the timer is asked for next. |
-| Where do a key's places in a commit go? | Fields of the cached key, as before, would have to be in every backend, and cost 20 bytes for each key in memory. A map by handle would break with handles that are reused. | `TouchedKeys`: a table for each range and commit, by the key's bytes, in arrays that are used again. It costs an event three or four probes of a small table. |
+| Where do a key's places in a commit go? | Fields of the cached key, as before, would have to be in every backend, and cost 20 bytes for each key in memory. A map by handle would break with handles that are reused. | `TouchedKeys`: a table for each range and commit, by the key's bytes, in arrays that are used again. It costs an event one probe of a small table. |
 | Where does a held value go? | In that table too. But every read must see it, so every read would probe. | It stays with the handle. |
 | `TermContext` | Moving it whole makes a cycle, since it held three classes of `migration`. | Those three are in `MigrationContext`. Commits and metrics no longer import `migration`. |
+
+## What it costs
+In a loop in memory, on a busy machine, a plain event allocates 351 bytes before and after. It took 550 to 620 ns before, and 650 to 790 ns after. The later build also had the other changes of that day.
+A profile puts about 3% on `TouchedKeys`, and the rest of the difference is unexplained. Nobody has measured it on a quiet machine.
 
 ## Wrong guesses
 We expected the table by bytes to change a few fingerprints, since it remembers a key that the cache has evicted within a commit. No seed did that.

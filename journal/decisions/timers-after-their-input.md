@@ -30,6 +30,7 @@ We built one design. The others were rejected by argument, and have no figures.
 
 ## What it costs
 A million timers fell due at once on two workers that shared four cores of a very busy machine. The builds ran in turn. All had fired after 5.3, 4.5 and 4.5 s before the change, and after 4.5, 5.6 and 5.8 s with it.
+We tuned it afterwards, and did not repeat that run. In a loop in memory a timer took 3.3 to 3.9 µs before the change, and 3.6 to 3.7 µs after the tuning.
 
 ## What remains
 - A range that has only one key group can still be starved by timers at a fixed rate, if they alone need all its time.
