@@ -624,6 +624,7 @@
 - [TB2. The way out of a blocked `joinAsOf` table blocked again](bugs/bug-TB2-way-out-blocks-again.md)
 - [TB3. A leader that was paused at a growth logged an old cut](bugs/bug-TB3-a-paused-leaders-cut.md)
 - [TB4. A backlog over two growths sent sound events to the late topic](bugs/bug-TB4-two-growths-in-a-backlog.md)
+- [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
