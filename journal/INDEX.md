@@ -267,7 +267,8 @@
 - [CL13. Two spellings of a key had two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
 - [CL14. An output's keys moved if somebody else registered their new schema](bugs/bug-CL14-key-id-registered-by-others.md)
 - [CL15. The Connect example turned a NULL into its column's default](bugs/bug-CL15-connect-null-as-default.md)
-- [CL16. A join can keep the older row of two spellings](bugs/bug-CL16-two-spellings-of-a-row.md)
+- [CL16. A join could keep the older row of two spellings](bugs/bug-CL16-two-spellings-of-a-row.md)
+- [CL17. A join by arrival took two spellings of a key for one sender](bugs/bug-CL17-two-spellings-taken-for-one-sender.md)
 - [CL2. With named ids, a key's state started afresh under a second id](bugs/bug-CL2-named-ids-split-a-key.md)
 - [CL3. Protobuf values were cut to the job's types](bugs/bug-CL3-protobuf-cut-to-fit.md)
 - [CL4. Avro read text as a decimal's bytes](bugs/bug-CL4-avro-unit-on-one-side.md)
@@ -613,10 +614,13 @@
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
+- [TA1. A re-keyed stage that gained timers in event time missed alarms](bugs/bug-TA1-a-rekeyed-stage-gains-timers.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
+- [TA2. `--same-key-bytes` stranded imported state](bugs/bug-TA2-vouching-strands-imported-state.md)
 - [TA3. Four losses passed `JsonCodec`'s comparison](bugs/bug-TA3-json-losses-that-passed.md)
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
+- [TA4. `import --start latest` replayed a topic onto imported counts](bugs/bug-TA4-latest-replays-onto-imported-state.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
 - [TB1. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB1-a-partition-from-level-two.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
