@@ -61,7 +61,10 @@ public final class CallLookups {
     private int partition;
     private long heldUntilMillis;
     private boolean hasPassedItsTimeOn;
-    private boolean hasPassedItsTurnOn;
+
+    /** The earliest time of a record that has taken its turn along, or the end of time. */
+    private long firstSentMillis = Long.MAX_VALUE;
+
     private boolean showsLatest;
 
     public CallLookups(Stage<?, ?> stage) {
@@ -79,7 +82,7 @@ public final class CallLookups {
         role = Role.IN_TURN;
         track = Track.ANY;
         fixedForJoin = null;
-        hasPassedItsTurnOn = false;
+        firstSentMillis = Long.MAX_VALUE;
     }
 
     /** Lets go of the records that the watermark keeps. */
@@ -181,12 +184,14 @@ public final class CallLookups {
             return Optional.empty();
         }
         fixedForJoin = range.fixedForJoin(hash, turn);
+        // What it sends later is not late by the present watermark.
+        firstSentMillis = Long.MIN_VALUE;
         return Optional.of(fixedForJoin);
     }
 
     /** Adds the call's turn to a record that it sends towards a later stage's lookups. */
     public byte[] withTurn(byte[] envelope) {
-        hasPassedItsTurnOn = true;
+        firstSentMillis = Math.min(firstSentMillis, Envelope.timestampOf(envelope));
         return range != null && range.givesTurns()
                 ? Envelope.withTurn(envelope, range.turns().encode(turn))
                 : envelope;
@@ -203,15 +208,15 @@ public final class CallLookups {
         }
     }
 
-    public void onTurnEnded() {
+    public void onTurnEnded(CallTimes times) {
         if (range == null) {
             return;
         }
         switch (role) {
-            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark, hasPassedItsTurnOn);
+            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark, firstSentMillis, times);
             case HOLDS -> range.turns().onHeld(turn, heldUntilMillis, watermark);
             case RELEASES -> {
-                range.turns().onTaken(hash, track, turn, watermark, hasPassedItsTurnOn);
+                range.turns().onTaken(hash, track, turn, watermark, firstSentMillis, times);
                 range.stamps().onEvent(source, time);
             }
             case JOINS, CHANGES_A_ROW -> {}

@@ -7,6 +7,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
@@ -40,7 +41,7 @@ public final class RangeTurns {
     private final boolean hasEventTime;
     private final TurnSteps steps = new TurnSteps();
 
-    /** The turns of the calls that have taken effect. A range that reads one of the job's inputs needs only those that it has passed on. */
+    /** The turns of the calls that have taken effect. A range that reads one of the job's inputs needs only those that it has passed on, or that timers must follow. */
     private final TrackFloors reached;
 
     private final TurnSource source;
@@ -54,10 +55,12 @@ public final class RangeTurns {
     private final LongUnaryOperator behindJoin;
     private long shownWatermark;
 
-    /** Of the last call, and the highest that any call has seen. */
-    private Turn lastTurn;
+    /** No timer up to this was left when the last call was made. What is emitted for an earlier time is late, and needs no step. */
+    private long passedWatermark = WatermarkRule.NONE;
 
-    private long lastWatermark;
+    /** The highest that a call with no cut has seen, if it has set a timer. One that was due at once has no cut either. */
+    private long watermarkWithNoCut = WatermarkRule.NONE;
+
     private long progressMillis = WatermarkRule.NONE;
     private Turn lastEncoded = Turn.NONE;
     private byte[] lastBytes = Turn.FORMAT.encode(Turn.NONE);
@@ -82,8 +85,6 @@ public final class RangeTurns {
         shared.joins().receiversOfTurns(stage).forEach(next -> delivered.put(next, WatermarkRule.NONE));
         this.source = newSource.apply(steps);
         this.sent = source instanceof SentTurns turns ? turns : null;
-        this.lastTurn = sent == null ? steps.last() : reached.highest();
-        this.lastWatermark = start.watermark();
         this.behindJoin = progress instanceof JoinInput join ? join.newDelay()::delay : millis -> millis;
         if (sent != null && progress instanceof JoinInput join) {
             join.lagBehind(sent.newDelay());
@@ -196,22 +197,16 @@ public final class RangeTurns {
         return own.dueAt(Math.max(own.dueMillis(), reached.of(hash, track).dueMillis()));
     }
 
+    /** A timer sees no less than the call that set it. Its own step may be earlier, or forgotten, if that call's event was late. */
     Turn ofTimer(int hash, Timer timer) {
         long atMillis = SkippedTimer.originalOf(timer).atMillis();
-        Turn own = timer.domain() == Timer.Domain.EVENT_TIME ? ofEventTime(atMillis) : Turn.NONE;
-        return notBeforeItsKey(hash, Track.ANY, own);
-    }
-
-    /** A timer that the watermark had passed when it was set follows the call that set it. Its own step may be forgotten by then. */
-    private Turn ofEventTime(long millis) {
-        Optional<Turn> step = steps.turnFor(millis);
-        if (millis > lastWatermark) {
-            return step.orElse(Turn.NONE);
+        Turn floor = reached.of(hash, Track.ANY);
+        boolean followsCallWithNoCut = atMillis <= watermarkWithNoCut;
+        if (timer.domain() == Timer.Domain.PROCESSING_TIME || followsCallWithNoCut) {
+            return new Turn(floor.dueMillis(), TableCut.NONE);
         }
-        Turn ofWatermark = step.or(steps::first).orElse(Turn.NONE);
-        return new Turn(
-                ofWatermark.dueMillis(),
-                ofWatermark.seeingAtLeast(lastTurn.cut()).cut().onlyTablesOf(lastTurn.cut()));
+        Turn step = steps.turnFor(atMillis).or(steps::first).orElse(Turn.NONE);
+        return step.seeingAtLeast(floor.cut()).dueAt(Math.max(step.dueMillis(), floor.dueMillis()));
     }
 
     /** See {@link SentTurns#waitOf}. */
@@ -232,26 +227,34 @@ public final class RangeTurns {
     /**
      * Says that a call has taken effect. A later stage may hold what it has sent, and its watermark must then wait too.
      *
-     * @param hasSent whether it has passed its turn on
+     * @param firstSentMillis the earliest time of what it has passed its turn on with, or the end of time
      */
-    void onTaken(int hash, Track track, Turn turn, Watermark watermark, boolean hasSent) {
+    void onTaken(int hash, Track track, Turn turn, Watermark watermark, long firstSentMillis, CallTimes times) {
+        boolean hasSent = firstSentMillis != Long.MAX_VALUE;
         if (hasSent && turn.seesMoreThan(reached.highest())) {
             shared.joins().wantProgress();
         }
-        lastTurn = turn;
-        lastWatermark = Math.max(lastWatermark, watermark.atMost());
+        long timerMillis = times.firstTimerMillis();
+        boolean setsTimer = timerMillis != Long.MAX_VALUE;
+        if (setsTimer && turn.cut().tables().isEmpty()) {
+            watermarkWithNoCut = Math.max(watermarkWithNoCut, watermark.atMost());
+        }
         if (sent != null) {
             reached.raiseAll(turn);
-        } else if (hasSent) {
+        } else if (hasSent
+                || (setsTimer
+                        && isAheadOfStep(turn, timerMillis <= watermark.atMost() ? timerMillis : times.ownMillis()))) {
             reached.raise(hash, track, turn);
         }
-        // The exact watermark may cost a call of the job's function, so a bound is tried first.
-        if (hasEventTime
-                && !delivered.isEmpty()
-                && turn.dueMillis() != Turn.NONE.dueMillis()
-                && steps.watermarkBefore(turn.dueMillis()) > watermark.atLeast()) {
-            steps.awaitAbove(watermark.millis(), turn);
+        passedWatermark = Math.max(passedWatermark, watermark.atLeast());
+        if (hasSent && hasEventTime && turn.dueMillis() != Turn.NONE.dueMillis()) {
+            steps.awaitAbove(Math.max(passedWatermark, Math.max(firstSentMillis, Long.MIN_VALUE + 1) - 1), turn);
         }
+    }
+
+    /** It is for the time of an event that was late in its own partition. */
+    private boolean isAheadOfStep(Turn turn, long millis) {
+        return turn.seesMoreThan(steps.turnFor(millis).orElse(Turn.NONE));
     }
 
     /** For an envelope. */

@@ -55,6 +55,7 @@ import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
+import dev.tidewater.engine.worker.broadcast.CallTimes;
 import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
@@ -100,6 +101,18 @@ public final class JobCall<K, V>
         }
     }
 
+    private final class Times implements CallTimes {
+        @Override
+        public long ownMillis() {
+            return timestampMillis;
+        }
+
+        @Override
+        public long firstTimerMillis() {
+            return timers.firstSetInEventTime();
+        }
+    }
+
     private final Stage<K, V> stage;
     private final JobTopology layout;
     private final StageIds partitionIds;
@@ -118,6 +131,7 @@ public final class JobCall<K, V>
     private final Emissions emissions;
     private final JoinCall<K, V> joinCall;
     private final CallLookups lookups;
+    private final CallTimes times = new Times();
     private final SourceMarker marker;
 
     private final ServiceReplies replies = new ServiceReplies();
@@ -376,6 +390,11 @@ public final class JobCall<K, V>
             then.accept(Optional.ofNullable(answer[0]));
         }
         return outcome;
+    }
+
+    /** Says that it has taken effect, or has been set aside. */
+    public void onTurnEnded() {
+        lookups.onTurnEnded(times);
     }
 
     public CallLookups lookups() {

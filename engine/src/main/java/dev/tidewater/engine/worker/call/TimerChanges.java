@@ -96,6 +96,19 @@ public final class TimerChanges implements Timers {
         changes.forEach(action);
     }
 
+    /** The end of time if there is none. */
+    long firstSetInEventTime() {
+        long first = Long.MAX_VALUE;
+        if (!changes.isEmpty()) {
+            for (Map.Entry<Timer, Boolean> change : changes.entrySet()) {
+                if (change.getValue() && change.getKey().domain() == Timer.Domain.EVENT_TIME) {
+                    first = Math.min(first, change.getKey().atMillis());
+                }
+            }
+        }
+        return first;
+    }
+
     /** What keeps a timer from firing early if it was counted from a clock that is behind. A sweep checks the time for itself. */
     public Optional<TimerHold> holdOf(Timer timer) {
         if (doubtMillis == 0

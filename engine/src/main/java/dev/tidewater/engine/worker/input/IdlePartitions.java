@@ -124,7 +124,7 @@ final class IdlePartitions {
         switch (answer) {
             case Result.Ok<Log.Extent>(Log.Extent extent) -> {
                 if (extent.end() <= claim.offset() && claim.watermark() > WatermarkRule.NONE + delayMillis) {
-                    queue.raiseWatermark(claim.watermark() - delayMillis);
+                    queue.raiseIdleWatermark(claim.watermark() - delayMillis);
                 }
             }
             case Result.Failed<Log.Extent> failed -> {

@@ -712,10 +712,15 @@ public final class InputQueue implements RangeInput {
         }
     }
 
-    void raiseWatermark(long watermark) {
+    /** Time has passed with no record, so the rise belongs to the present. */
+    void raiseIdleWatermark(long watermark) {
         if (listener != null && !readWatermark.hasReached(watermark)) {
             listener.onRaise(readOffset, readWatermark);
         }
+        raiseWatermark(watermark);
+    }
+
+    void raiseWatermark(long watermark) {
         readWatermark = readWatermark.raisedTo(watermark);
     }
 

@@ -192,7 +192,7 @@ final class CallWindow implements StartedCalls {
 
     /** Says that the head has taken effect on a key, or has been set aside. It must still be at the head of the input. */
     void endTurn(KeyHandle key, boolean wasTimer) {
-        headCall().lookups().onTurnEnded();
+        headCall().onTurnEnded();
         if (calls.isEmpty()) {
             return;
         }
