@@ -104,6 +104,7 @@ final class Rekeying<K, V> {
         back.states = whole.states;
         back.expiry = whole.expiry;
         back.onTimer = whole.onTimer;
+        back.hasOnlyOperatorsTimers = whole.hasOnlyOperatorsTimers;
         back.aroundTimers = whole.aroundTimers;
         back.view = whole.view;
         back.resources = whole.resources;

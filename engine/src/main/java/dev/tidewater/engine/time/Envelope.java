@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * 8, as 3, with the length and the bytes of a {@link Turn} after the source time
  * 9, as 7, with the same
  * 10, {@link TurnMarks}: the length and the bytes of the steps, the same of the watermarks, and the progress; both as in 4
+ * 11, as 4, with times of day up to which the senders have processed the job's input
  * </pre>
  *
  * <p>Kind 4 is only in topics on the way to a join, and kind 3 also on the way to a broadcast lookup. Marks of progress are frequent, so they are varints, and each time is
@@ -49,6 +50,7 @@ public final class Envelope {
     private static final byte MARKED_EVENT_IN_TURN = 9;
     private static final byte TURN_MARKS = 10;
     private static final int TURN_AT = HEADER_BYTES + SourceTime.BYTES + Integer.BYTES;
+    private static final byte INPUT_TIMES = 11;
     private static final int MARK_BYTES = 3 * Integer.BYTES + Long.BYTES;
 
     private Envelope() {}
@@ -113,6 +115,10 @@ public final class Envelope {
 
     public static byte[] ofProgress(List<RangeWatermark> marks) {
         return writeDensely(marks, new ByteWriter(16 + 6 * marks.size()).writeByte(PROGRESS));
+    }
+
+    public static byte[] ofInputTimes(List<RangeWatermark> marks) {
+        return writeDensely(marks, new ByteWriter(16 + 6 * marks.size()).writeByte(INPUT_TIMES));
     }
 
     public static byte[] of(TurnMarks marks) {
@@ -232,6 +238,10 @@ public final class Envelope {
 
     public static boolean holdsTurnMarks(Records records, int index) {
         return hasNoKeyAndIs(TURN_MARKS, records, index);
+    }
+
+    static boolean holdsInputTimes(Records records, int index) {
+        return hasNoKeyAndIs(INPUT_TIMES, records, index);
     }
 
     private static boolean hasNoKeyAndIs(byte kind, Records records, int index) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Passes a term's watermarks on to later stages, in one record for each partition of each internal topic. A mark is an
  * output like any other, so it is published exactly once, behind all that its range has emitted.
  *
- * <p>Topics on the way to a join get marks of progress in the same way. On the way to a broadcast lookup, a {@link TurnFeed} adds to the watermarks.
+ * <p>Topics on the way to a join get marks of progress in the same way, and those on the way to a job's timers get marks of the
+ * senders' input clocks. On the way to a broadcast lookup, a {@link TurnFeed} adds to the watermarks.
  *
  * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
  * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
@@ -56,7 +57,13 @@ final class WatermarkEmitter {
         /** Stands in for the watermark where a stage has no event time, but takes turns. */
         NO_TIME,
 
-        PROGRESS;
+        PROGRESS,
+        INPUT_TIME;
+
+        /** Whether such marks are sent only on a wish, and then at once. */
+        boolean isWishedFor() {
+            return this == PROGRESS || this == INPUT_TIME;
+        }
 
         long of(RangeProcessor range) {
             if (this == NO_TIME) {
@@ -67,11 +74,18 @@ final class WatermarkEmitter {
                         ? WatermarkRule.NONE
                         : range.marks().nextMark();
             }
+            if (this == INPUT_TIME) {
+                return range.inputTime().nextMark();
+            }
             return Objects.requireNonNull(range.tables().progress()).deliveredMillis();
         }
 
         byte[] encode(List<RangeWatermark> marks) {
-            return this == WATERMARK ? Envelope.ofMarks(marks) : Envelope.ofProgress(marks);
+            return switch (this) {
+                case WATERMARK, NO_TIME -> Envelope.ofMarks(marks);
+                case PROGRESS -> Envelope.ofProgress(marks);
+                case INPUT_TIME -> Envelope.ofInputTimes(marks);
+            };
         }
     }
 
@@ -143,15 +157,23 @@ final class WatermarkEmitter {
                         true,
                         nanos()));
             }
+            if (taskContext.inputClocks().readsMarks(i)) {
+                feeds.add(new Feed(
+                        Kind.INPUT_TIME,
+                        taskContext.stages().sendersTo(stage),
+                        layout.inputs().get(i),
+                        true,
+                        nanos()));
+            }
         }
     }
 
     void sendIfDue() {
         for (Feed feed : feeds) {
             sendAfter(roundNanos(feed), feed, false);
-            if ((feed.kind == Kind.PROGRESS || feed.turns != null)
+            if ((feed.kind.isWishedFor() || feed.turns != null)
                     && nanos() - feed.sentNanos >= sealingPauseNanos(feed)
-                    && (feed.kind == Kind.PROGRESS ? isNews(feed, marksFor(feed)) : hasNewTurns(feed))) {
+                    && (feed.kind.isWishedFor() ? isNews(feed, marksFor(feed)) : hasNewTurns(feed))) {
                 taskContext.committer().commitSoon();
             }
         }
@@ -162,7 +184,7 @@ final class WatermarkEmitter {
         for (Feed feed : feeds) {
             boolean hasNewTurns = hasNewTurns(feed);
             if (feed.isAwaited || hasNewTurns) {
-                sendAfter(sealingPauseNanos(feed), feed, feed.kind == Kind.PROGRESS || hasNewTurns);
+                sendAfter(sealingPauseNanos(feed), feed, feed.kind.isWishedFor() || hasNewTurns);
             }
         }
     }

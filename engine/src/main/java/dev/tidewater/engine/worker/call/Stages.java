@@ -211,6 +211,7 @@ public final class Stages {
             TimeLeaps.Surroundings surroundings,
             UsedTimes used,
             Frontier.Reader reader,
+            Frontier.InputTimes inputTimes,
             @Nullable RangeLookups lookups) {
         Stage<?, ?> stage = of(partition).stage();
         if (!stage.isInternal()) {
@@ -221,6 +222,7 @@ public final class Stages {
         return Optional.of(new Frontier(
                 sendersTo(stage).boxed().toList(),
                 reader,
+                inputTimes,
                 lookups == null ? Frontier.Turns.NONE : lookups.turns().forFrontier()));
     }
 

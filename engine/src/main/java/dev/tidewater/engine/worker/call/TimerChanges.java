@@ -10,9 +10,11 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.TimerHold;
 import dev.tidewater.engine.time.Watermark;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 
 /** The timers that one call set and cancelled, kept apart until it has returned. */
@@ -38,6 +40,9 @@ public final class TimerChanges implements Timers {
 
     /** Whether each is to be set. */
     private final Map<Timer, Boolean> changes = new LinkedHashMap<>();
+
+    /** Those in processing time that were due when they were set. */
+    private final Set<Timer> dueWhenSet = new HashSet<>();
 
     private Watermark watermark = Watermark.NONE;
     private long leastNowMillis;
@@ -69,6 +74,7 @@ public final class TimerChanges implements Timers {
         doubtMillis = 0;
         if (!changes.isEmpty()) {
             changes.clear();
+            dueWhenSet.clear();
         }
     }
 
@@ -107,6 +113,11 @@ public final class TimerChanges implements Timers {
             }
         }
         return first;
+    }
+
+    /** The call may take effect much later, so only it can tell. */
+    public boolean wasDueWhenSet(Timer timer) {
+        return !dueWhenSet.isEmpty() && dueWhenSet.contains(timer);
     }
 
     /** What keeps a timer from firing early if it was counted from a clock that is behind. A sweep checks the time for itself. */
@@ -188,6 +199,11 @@ public final class TimerChanges implements Timers {
     @Override
     public void set(Timer timer) {
         changes.put(usable(timer), true);
+        if (stage.hasJobsTimers()
+                && KeyedTimer.Line.of(timer) == KeyedTimer.Line.PROCESSING_TIME
+                && timer.atMillis() <= Math.max(clock.nowMillis(), leastNowMillis)) {
+            dueWhenSet.add(timer);
+        }
     }
 
     @Override

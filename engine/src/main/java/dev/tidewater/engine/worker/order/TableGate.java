@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.order;
 
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -20,10 +21,11 @@ import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What one range knows of its join's table and of its broadcast tables, and what its commits record of that. */
-public final class TableGate implements Gate {
+public final class TableGate implements Gate, Hold {
     private final Loop loop;
     private final RangeInput input;
     private final InputFetcher inputs;
@@ -63,14 +65,10 @@ public final class TableGate implements Gate {
         return progress;
     }
 
+    /** The job's tables may still be loading, or its joins may need a higher feature level. */
     @Override
-    public boolean awaitsLoad() {
-        return inputs.layout().awaitsTables(input.range().partition());
-    }
-
-    @Override
-    public boolean awaitsLevel() {
-        return joins.awaitLevel();
+    public @Nullable Wait waitsFor() {
+        return inputs.layout().awaitsTables(input.range().partition()) || joins.awaitLevel() ? Wait.TABLE : null;
     }
 
     @Override
@@ -114,6 +112,14 @@ public final class TableGate implements Gate {
         return turns;
     }
 
+    /** For a time that must not overtake the records which it holds, for their turns and then for a join. Empty if it holds none. */
+    public Optional<LongUnaryOperator> newDelay() {
+        Optional<LongUnaryOperator> behindJoin = Optional.ofNullable(join).map(ofJoin -> ofJoin.newDelay()::delay);
+        return turns == null
+                ? behindJoin
+                : Optional.of(turns.newDelay().andThen(behindJoin.orElse(LongUnaryOperator.identity())));
+    }
+
     /** The watermark that the event at the head of the input is to see. */
     public Watermark headWatermark() {
         return turns == null ? input.lazyWatermark() : turns.capAsRead(input.lazyWatermark());
@@ -133,11 +139,6 @@ public final class TableGate implements Gate {
     @Override
     public boolean admitsTimer() {
         return broadcasts == null || (broadcasts.admitsTimer(loop.nanos()) && (turns == null || turns.admitsTimer()));
-    }
-
-    @Override
-    public boolean holdsTimers() {
-        return broadcasts != null;
     }
 
     @Override

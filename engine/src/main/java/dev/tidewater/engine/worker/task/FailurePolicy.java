@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Envelope;
@@ -95,9 +96,16 @@ final class FailurePolicy {
         return blockage.isBlocked();
     }
 
-    /** Whether it is too soon to try the call that blocks the range again. */
-    boolean isResting() {
-        return blockage.isResting();
+    /** Holds the range while it is too soon to try the call that blocks it again. */
+    @Nullable
+    Wait waitsForRetry() {
+        return blockage.isResting() ? Wait.CALL : null;
+    }
+
+    /** Holds the range until its outputs have their schemas. */
+    @Nullable
+    Wait waitsForSchemas() {
+        return outputSchemas.areAwaited() ? Wait.CALL : null;
     }
 
     Optional<CallSite> blockedAt() {
