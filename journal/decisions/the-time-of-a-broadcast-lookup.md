@@ -3,6 +3,8 @@
 A backlog saw the latest rows ([KN4](../bugs/bug-KN4-broadcast-has-only-latest-rows.md)). The fix had to keep two promises: an event sees every change that was acknowledged before it was sent, and a key never goes back.
 Only the winners below were built.
 
+This is now the rule for gaps and for feature level 2. [Cuts and turns](cuts-and-turns-for-lookups.md) have replaced it elsewhere.
+
 ## Which time
 | option | verdict |
 | --- | --- |
