@@ -33,6 +33,17 @@ public final class Ticker {
     /** An election in Kafka takes less. */
     private static final long PATIENCE_NANOS = Duration.ofSeconds(30).toNanos();
 
+    /**
+     * A leader that has not heard its predecessor's clock takes it from the last tick, before it writes one. If all nodes forgot a leap,
+     * its ticks would date new records before those that the joins still hold. That tick may be an earlier job's, whose savepoint this one
+     * has started from.
+     */
+    private enum Recall {
+        DUE,
+        READING,
+        DONE
+    }
+
     private final Ports ports;
     private final Topics topics;
     private final boolean writesTicks;
@@ -45,6 +56,9 @@ public final class Ticker {
     private final Map<String, TreeMap<Integer, TopicEnds>> denied = new TreeMap<>();
 
     private String instance = "";
+    private Recall recall = Recall.DONE;
+    private boolean wasAnswered = true;
+    private long troubleMillis;
     private boolean hasLevel;
     private boolean isRunning;
 
@@ -65,6 +79,7 @@ public final class Ticker {
 
     /** Says that its controller leads from now on. Returns the clock that the workers are to follow. */
     public ProgressClock lead() {
+        recall = clock.read().isPresent() ? Recall.DONE : Recall.DUE;
         return clock.lead();
     }
 
@@ -115,15 +130,16 @@ public final class Ticker {
         long dueNanos = ports.loop().nanos() + Tick.INTERVAL.toNanos();
         if (writesTicks) {
             clock.askLeader();
+            recallIfDue();
         }
-        Optional<TickClock.Reading> asked = clock.read();
+        Optional<TickClock.Reading> asked = clock.read().filter(_ -> writesTicks && recall == Recall.DONE);
         // In the other order a change could fall behind the cut, and the record that followed it still before the
         // inputs' ends.
         EndPoller.pollAll(
                 inputs.values(),
                 ends -> EndPoller.pollCut(tables, cut -> {
                     ends.forEach(this::noteDenial);
-                    asked.filter(_ -> writesTicks).ifPresent(reading -> write(reading, ends, cut));
+                    asked.ifPresent(reading -> write(reading, ends, cut));
                     ports.loop().schedule(Math.max(0, dueNanos - ports.loop().nanos()), this::tick);
                 }));
     }
@@ -136,13 +152,38 @@ public final class Ticker {
         }
     }
 
+    private void recallIfDue() {
+        if (recall == Recall.DUE) {
+            recall = Recall.READING;
+            writer.readLast(
+                    last -> {
+                        last.ifPresent(tick -> clock.recall(tick, ports.log().nowMillis()));
+                        recall = Recall.DONE;
+                    },
+                    () -> recall = Recall.DUE);
+        }
+    }
+
     private void write(TickClock.Reading asked, List<TopicEnds> ends, TableCut cut) {
-        clock.read()
-                .ifPresent(answered -> writer.write(new Tick(
-                        instance,
-                        asked.earliestMillis() - ProgressClock.TOLERANCE_MILLIS,
-                        answered.latestMillis() + ProgressClock.TOLERANCE_MILLIS,
-                        ends,
-                        cut)));
+        Optional<TickClock.Reading> now = clock.read();
+        if (now.isEmpty()) {
+            return;
+        }
+        long askedMillis = asked.earliestMillis() - ProgressClock.TOLERANCE_MILLIS;
+        long answeredMillis = now.get().latestMillis() + ProgressClock.TOLERANCE_MILLIS;
+        // One poll goes unanswered whenever this controller is paused, which is no outage of Kafka.
+        boolean isAnswered = ends.stream().allMatch(topic -> topic.unconfirmed().isEmpty());
+        troubleMillis = isAnswered || wasAnswered ? troubleMillis : answeredMillis;
+        wasAnswered = isAnswered;
+        long clockAheadMillis = now.get().earliestMillis() - latestTimeOfDay();
+        writer.write(new Tick(instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis));
+    }
+
+    /** After a suspension both the clock and what is known of the brokers' time are behind, and only the machine's own time of day shows it. */
+    private long latestTimeOfDay() {
+        long brokersMillis = ports.log().nowMillis();
+        return ports.log().isTimeInDoubt()
+                ? Math.max(brokersMillis, ports.loop().wallMillis())
+                : brokersMillis;
     }
 }

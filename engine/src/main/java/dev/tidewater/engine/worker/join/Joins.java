@@ -216,7 +216,8 @@ public final class Joins {
                         timeOfDay,
                         () -> loadStartMillis[number],
                         () -> orderOf(number),
-                        () -> topology.has(Feature.JOIN_FLOORS)));
+                        () -> topology.has(Feature.JOIN_FLOORS),
+                        new SweptDeletions(start.sweptDeletionMillis(), () -> topology.has(Feature.TICKS))));
     }
 
     /** Says whose turn it is. A range's calls begin only in its own turn. */
@@ -237,7 +238,14 @@ public final class Joins {
         return involved.readerOf(output) >= 0 && areAligned();
     }
 
-    /** Of a record that has just been read from one of the job's inputs, or of a timer that fires. */
+    /** Of a record that has just been read from one of the job's inputs. */
+    public SourceTime newSource(Records records, int index, ConfirmedEnds range) {
+        wantProgress();
+        return range.sourceOf(records, index)
+                .orElseGet(() -> newSource(records.timestamps()[index], range.stamperOf(records, index), range));
+    }
+
+    /** Of a timer that fires, or of such a record if the job records no windows. */
     public SourceTime newSource(long stampMillis, Stamper stamper, @Nullable InputProgress range) {
         wantProgress();
         long sentAfterMillis = switch (range) {

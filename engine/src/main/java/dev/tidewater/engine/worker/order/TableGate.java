@@ -167,6 +167,10 @@ public final class TableGate implements Gate, Hold {
         return recorder.seal(loop.nanos());
     }
 
+    public long sweptDeletionMillis() {
+        return join == null ? 0 : join.sweptDeletionMillis();
+    }
+
     /** See {@link RangeLookups#inDetail}. */
     public Optional<BroadcastPast> inDetail(BroadcastPast closing) {
         return lookups == null ? Optional.empty() : lookups.inDetail(closing);

@@ -42,8 +42,6 @@ public enum Trait {
                 switch (this) {
                     case LOOKUP_BY_A_TIMER -> "KN4b";
 
-                    case JOIN_WITH_WRONG_CLOCKS -> "KN2a";
-                    case JOIN_WITH_HELD_CHANGES -> "KN1a";
 
                     default -> null;
                 });
