@@ -58,6 +58,11 @@ final class TurnFeed {
         return Envelope.of(new TurnMarks(steps.between(WatermarkRule.NONE, Long.MAX_VALUE), watermarks, progress));
     }
 
+    /** A later watermark replaces one that was left out, but each step is needed. So the next round has this one's too. */
+    void onPartitionLeftOut() {
+        sentMarks = List.of();
+    }
+
     void onRoundEnded() {
         sentMarks.forEach(each -> each.turns.onDelivered(stage, each.mark));
         sentMarks = List.of();

@@ -272,7 +272,10 @@ final class WatermarkEmitter {
         int partitions = feed.input.partitions();
         int from = feed.nextPartition;
         int until = Math.min(partitions, from + Math.max(1, MAX_BYTES_AT_ONCE / record.length));
-        taskContext.draft().addToPartitions(feed.input.topic(), from, until, record);
+        boolean haveAll = taskContext.draft().addToPartitions(feed.input.topic(), from, until, record);
+        if (turns != null && !haveAll) {
+            turns.onPartitionLeftOut();
+        }
         taskContext.committer().commitSoon();
         feed.sentInCommit = taskContext.draft().number();
         feed.nextPartition = until % partitions;

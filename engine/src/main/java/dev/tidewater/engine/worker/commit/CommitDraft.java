@@ -232,16 +232,20 @@ public final class CommitDraft {
         return count;
     }
 
-    /** For a record that is sent again now and then, so that a partition which is full can do without it. */
-    public void addToPartitions(String topicName, int from, int until, byte[] value) {
+    /** For a record that is sent again now and then, so that a partition which is full can do without it. Returns whether none was. */
+    public boolean addToPartitions(String topicName, int from, int until, byte[] value) {
         Topic topic = topic(topicName);
+        boolean haveAll = true;
         combined.release(output -> topicOfOutput.get(output).id() == topic.id());
         for (int partition = from; partition < until; partition++) {
             OutputBuffer buffer = topic.buffers()[partition];
             if (buffer == null || !isFull.test(buffer.partition())) {
                 add(topic, partition, new OutputRecords.Entry(null, value, List.of()));
+            } else {
+                haveAll = false;
             }
         }
+        return haveAll;
     }
 
     void learnFullPartitionsFrom(Predicate<Partition> test) {
