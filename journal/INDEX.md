@@ -456,6 +456,7 @@
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
 - [KN12. Some results depend on timing](bugs/bug-KN12-results-that-depend-on-timing.md)
+- [KN12a. A correction that has waited can show later ones too](bugs/bug-KN12a-corrections-that-show-later-records.md)
 - [KN1a. A `join` does not notice every late delivery](bugs/bug-KN1a-delivery-later-than-rows-are-kept.md)
 - [KN2. A pause changed a `join`'s answers if events had old timestamps](bugs/bug-KN2-old-stamps-in-a-backlog.md)
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
@@ -622,6 +623,8 @@
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
 - [TA4. `import --start latest` replayed a topic onto imported counts](bugs/bug-TA4-latest-replays-onto-imported-state.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
+- [TA5. A JSON tree as a key has one state for each order of its fields](bugs/bug-TA5-json-trees-as-keys.md)
+- [TA6. The manual's way to re-key a stage dropped its watermarks](bugs/bug-TA6-rekeying-drops-watermarks.md)
 - [TB1. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB1-a-partition-from-level-two.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
 - [TB2. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB2-steps-from-the-floor.md)
