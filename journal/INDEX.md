@@ -622,9 +622,7 @@
 - [TB2. The way out of a blocked `joinAsOf` table blocked again](bugs/bug-TB2-way-out-blocks-again.md)
 - [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
 - [TB6. By arrival, one early stamp gave its key's whole backlog the latest row](bugs/bug-TB6-an-early-stamp-spoils-a-backlog.md)
-- [TC1. After a raise to level 3, running workers took no turns](bugs/bug-TC1-no-turns-after-a-raise.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
-- [TC2. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TC2-cut-key-groups-after-a-raise.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
@@ -653,14 +651,12 @@
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)
 - [TJ1. Another field's getter let a null in JSON state come back as a default](bugs/bug-TJ1-another-getter-excused-a-null.md)
 - [TJ2. A getter's default still blocked its range if the class had no setter](bugs/bug-TJ2-default-in-a-class-with-no-setter.md)
-- [TK1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TK1-a-forgotten-leap-makes-a-stamp-early.md)
 - [TK1. An outage and a compacted table gave wrong joins](bugs/bug-TK1-compacted-table.md)
 - [TK10. An upgrade of an Avro schema could change stored values](bugs/bug-TK10-avro-resolutions.md)
 - [TK11. A job that was blocked on its first record skipped what retention deleted](bugs/bug-TK11-blocked-on-the-first-record.md)
 - [TK12. A table from `asTable()` lost a late change for good](bugs/bug-TK12-late-change-of-as-table.md)
 - [TK13. A read by name left out which case of a sealed interface a value is](bugs/bug-TK13-case-of-a-sealed-interface.md)
 - [TK14. After two joins in a row, a third join's whole backlog was joined with nothing](bugs/bug-TK14-a-table-waits-for-a-stream.md)
-- [TK2. A split stream that had not begun seems to have begun](bugs/bug-TK2-a-split-stream-seems-to-have-begun.md)
 - [TK2. With `Partitioner.NONE`, one key's requests to a service ran together and out of order](bugs/bug-TK2-requests-out-of-order-without-a-partitioner.md)
 - [TK3. `JsonCodec` committed `null`, which it could not read](bugs/bug-TK3-json-null.md)
 - [TK4. `JsonCodec` wrote `{}` for a value whose fields it could not see](bugs/bug-TK4-json-without-its-fields.md)
@@ -724,6 +720,10 @@
 - [TX6. A slow clock was never learnt from a sender of transactions](bugs/bug-TX6-a-slow-sender-of-transactions.md)
 - [TX7. A broadcast row with an older schema id stood in for a compacted one](bugs/bug-TX7-an-older-id-stands-in.md)
 - [TY1. In a short backlog, a part of a clock's error was taken for the whole](bugs/bug-TY1-part-of-an-error-taken-for-the-whole.md)
+- [TZ1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TZ1-a-forgotten-leap-makes-a-stamp-early.md)
+- [TZ2. A split stream that had not begun seems to have begun](bugs/bug-TZ2-a-split-stream-seems-to-have-begun.md)
+- [TZ3. After a raise to level 3, running workers took no turns](bugs/bug-TZ3-no-turns-after-a-raise.md)
+- [TZ4. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TZ4-cut-key-groups-after-a-raise.md)
 - [U1. The trial of keys refused a sound job for good, even from its own savepoint](bugs/bug-U1-sound-keys-refused.md)
 - [U2. An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set](bugs/bug-U2-changes-that-descriptions-missed.md)
 - [U3. A field that was given up could come back where its type was used a second time](bugs/bug-U3-field-returns-by-another-path.md)

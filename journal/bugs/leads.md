@@ -32,3 +32,5 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - If a first stage is re-keyed for its key's spellings, a key can come from several partitions, but operators take it for one sender. A join by arrival may then give it a later row in a backlog, and a window that cannot merge may give its corrections out of order.
+- A controller that starts writes no ticks until some controller leads, since it has no progress clock. If the worker is away too, that is a gap although a controller runs: in an outside test with a slow sender, 28 lookups missed a change. Cuts need no clock, so it could tick by the brokers' time and the last tick's lead.
+- A restore drops each range's `EndConfirmation` (`StageStart.keptParts`). By `arrival`, events that are stamped before the stop then miss changes that they see after a plain outage. An outside test showed it, on 9d552cb60 too.

@@ -1,4 +1,4 @@
-# TK2. A split stream that had not begun seems to have begun
+# TZ2. A split stream that had not begun seems to have begun
 
 **Fixed.** A job from a savepoint of feature level 0 or 1 could skip the rest of its table's load, so a backfill found no rows.
 

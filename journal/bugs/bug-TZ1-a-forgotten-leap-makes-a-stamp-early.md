@@ -1,4 +1,4 @@
-# TK1. A forgotten leap of the clock makes a sound timestamp look early
+# TZ1. A forgotten leap of the clock makes a sound timestamp look early
 
 **Fixed.** If a node's clock had jumped ahead and all nodes then restarted, a `join` could take a sound event for one that was stamped too early. It asked needlessly, or by `arrival` gave a later row.
 

@@ -1,4 +1,4 @@
-# TC1. After a raise to level 3, running workers took no turns
+# TZ3. After a raise to level 3, running workers took no turns
 
 **Fixed.** Lookups behind a `keyBy` still saw later tables in a backlog, until something else gave each worker a new assignment. It is in no release.
 
