@@ -92,3 +92,17 @@ The demo is the opposite case, since six JVMs compile at once. On fewer than fou
 | the same in the shrink | 404 | 186, 299 |
 
 `tidewater bench` and real nodes keep both compilers. So a short `bench everyday` with everything on two cores still has that slow grow: from a distribution, outside the checkout, it added 7.1 s to p99, with all 121,018 answers right.
+
+## Compiling only what changed
+Maven compiles a whole module, and every later one, for one edited line. That took 72 s on one core.
+
+| option | one edited file | why not |
+| --- | ---: | --- |
+| Maven's default | 72 s on one core | too slow for a loop |
+| `useIncrementalCompilation=false` | 18 s on one core | it compiles the edited file alone, so its callers go stale |
+| **the same, after deleting the classes of every source that names a changed one** | 4 s on 32 idle cores | it misses a caller that never names the class, so lint and the full runs compile everything |
+
+Each figure is of one run, and the last is not comparable with the others. Named tests and `./tidewater compile` use the last way.
+
+A scripted planted bug used to run its test twice, with the bug and without. `test all` runs every test without a bug anyway, so there the second run is left out.
+It stays if the run with the bug exhausted its heap, which is smaller than the suite's. The gain has not been timed by itself.
