@@ -60,7 +60,7 @@ class BroadcastStagesTest {
     }
 
     private static KeyedFlow<String, String> rekeyed(Flow<String, String> flow) {
-        return flow.keyBy(value -> value, Codecs.STRING, Codecs.STRING);
+        return flow.keyBy(String::strip, Codecs.STRING, Codecs.STRING);
     }
 
     private static Flow<String, String> passed(KeyedFlow<String, String> flow) {
@@ -96,13 +96,26 @@ class BroadcastStagesTest {
         assertThat(resultsOf(shape, outage)).isEqualTo(calm);
     }
 
+    /** A partition of the internal topic that is full goes without marks for a while. */
+    @Test
+    void soItDoesIfTheBacklogFillsTheTopicBeforeIt() {
+        String large = "0" + " ".repeat(400_000);
+
+        assertThat(resultsOf(Shape.KEY_BY_AND_WINDOW, StagedPrices.Outage.PAUSE, large))
+                .isEqualTo(resultsOf(Shape.KEY_BY_AND_WINDOW, StagedPrices.Outage.NONE));
+    }
+
     private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage) {
+        return resultsOf(shape, outage, "0");
+    }
+
+    private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage, String event) {
         Staged job = new Staged(shape);
         job.start();
         job.during(
                 outage,
                 () -> IntStream.rangeClosed(2, 60).forEach(price -> {
-                    job.use("key");
+                    job.write(StagedCounts.INPUT, "key", event, 0);
                     job.price("key", "" + price);
                 }));
         assertThat(job.problems()).isEmpty();
