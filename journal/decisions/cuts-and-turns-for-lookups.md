@@ -1,4 +1,30 @@
 # A broadcast lookup sees a recorded cut, and waits for its turn
 
 A lookup in a backlog went by senders' timestamps ([the earlier decision](the-time-of-a-broadcast-lookup.md)). That missed changes when a clock went wrong ([BV6a](../bugs/bug-BV6a-a-wrong-clock-that-nobody-saw.md)).
-It now sees the table's offsets at the end of its event's window. That cut travels with the record.
+It now sees the table's offsets at the end of its event's window. That cut travels with the record. [The protocol](../../docs/protocol/lookups.md) has the mechanism.
+
+## Choices
+| question | chosen | why not the other |
+| --- | --- | --- |
+| Behind a `keyBy` | A record with a new cut waits for all senders. | Exact rows, no going back and no waiting cannot all hold. `order-join` gives up the first. |
+| Where it waits | In the join's cells, but in the order of turns and with a timer queue of its own. | The join's order is by arrival for each key, and two senders out of order under one key are the very problem. |
+| A timer's cut | That of a step, which names no sender. | A cut for each sender would need a protocol for moves. |
+| A function that fails on an old row | It is still tried on the latest table. | Nothing else lets a user mend a missing row. |
+
+## What was not deleted
+The plan was to delete `LookupTime`, `ChangeTime`, `SteadySkew` and `LeastDelay`. They all remain, behind `StampRule`. A job at level 2 must keep its answers through an upgrade, and gaps and `order-join --by stamps` use the same rule.
+With level 2, only the question about timestamps and the floors for level 2 can go. The rest can go if gaps give up the allowance for clocks that were wrong before. That would cost misses for such senders.
+
+## Wrong guesses
+- **"Progress and watermarks can be two records."** The model showed a receiver that released records ahead of their timers.
+- **"A cut makes the table's own confirmation needless."** `BroadcastFaultsTest` then did not notice a purged table. So each read still costs that question.
+- **"A new range's first cut is the present."** Workers that start late gave their whole backlog the latest table.
+- **"Every record takes a turn."** A change of a join's table must not, since the join orders those.
+- **"Any stop may release what is held."** That gave later rows. Only a stage that the new graph cannot run is flushed.
+- **"A step can be added anywhere."** One below a watermark that had been sent made records late.
+- **"A timer's step is enough."** A late event sets a timer in the past, whose step is older than the event. It missed changes in 6a13ac9c2, which broke PR86. The twins found it, though the trait was exempt.
+- **"Every partition gets every mark."** One that is full goes without. A later watermark replaces a lost one, but not its steps, so a timer missed a change. Steps are now sent until a round has reached all partitions.
+- **"Only idleness raises a watermark with no record."** So does the floor of an added source, which then got the present cut.
+
+## The model
+`turns.pml` has moves, gaps and savepoints. It has 3.6 million states, and 12 safeguards that it fails without. It has no growth of an input, and no full partition.

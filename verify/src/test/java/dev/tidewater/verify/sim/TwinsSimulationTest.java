@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 class TwinsSimulationTest {
-    private static final int SEEDS_TO_SHOW_A_BUG = 24;
+    private static final int SEEDS_TO_SHOW_A_BUG = 96;
 
     @BeforeAll
     static void silenceTheEngine() {
