@@ -1,6 +1,6 @@
 # KN4b. A window's result in a backlog can see a later broadcast table
 
-**Open.** Most of it is fixed: a timer in event time has [the cut of the step that fired it](../decisions/cuts-and-turns-for-lookups.md). About one seed in twenty of the twins' trait `LOOKUP_BY_A_TIMER` still gives a timer a later table than it may see.
+**Open.** Most of it is fixed: a timer in event time has [the cut of the step that fired it](../decisions/cuts-and-turns-for-lookups.md). About one seed in fifteen of the twins' trait `LOOKUP_BY_A_TIMER` still gives a timer a later table than it may see.
 
 Found by reading the fix of [KN4](bug-KN4-broadcast-has-only-latest-rows.md). In a backlog, every timer in event time saw the latest table, since a watermark did not say when the event that raised it was sent.
 

@@ -26,5 +26,28 @@ With level 2, only the question about timestamps and the floors for level 2 can 
 - **"Every partition gets every mark."** One that is full goes without. A later watermark replaces a lost one, but not its steps, so a timer missed a change. Steps are now sent until a round has reached all partitions.
 - **"Only idleness raises a watermark with no record."** So does the floor of an added source, which then got the present cut.
 
+## On real processes
+Two controllers and two workers shared four cores of a very busy machine. They had 200 events and 20 changes a second, and a `keyBy` before the lookup. A result is "later" if it saw a change that was sent over 0.4 s after its event's acknowledgement.
+
+A job of 9d552cb60 with a join and a broadcast table was upgraded a node at a time, and then raised. Of 21,180 results none missed a change, went back, or was repeated. Both workers were killed three times:
+
+| build | later results in the backlog |
+| --- | --- |
+| 9d552cb60 | 2,090 of 2,423 |
+| this one at level 2 | 2,105 of 2,521 |
+| this one at level 3 | 0 of 2,687 |
+
+Each worker's restart during the upgrade gave about 24 later results. A restart within the old build was not tried. The join had an `order-join` answer until after the raise.
+In a job with no join, a sender's clock fell 3 s behind during the outage. At level 3, none of 2,685 results missed a change or was later.
+
+The median time from sending an event to reading its result, in two runs:
+
+| table | level 2 | level 3 |
+| --- | --- | --- |
+| quiet | 31 and 41 ms | 57 and 60 ms |
+| busy | 35 and 44 ms | 88 and 74 ms |
+
+So a quiet table is not free, as was hoped. No record waits for its turn then. The likely cause is that the first stage now waits for Kafka to confirm the cut, before the lookup's stage asks again. That was not traced, nor measured on a quiet machine.
+
 ## The model
 `turns.pml` has moves, gaps and savepoints. It has 3.6 million states, and 12 safeguards that it fails without. It has no growth of an input, and no full partition.
