@@ -83,18 +83,24 @@ final class RowRules {
         }
         Gap doubt = gaps.around(event)
                 .orElse(new Gap(event.arrivalMillis() - 2 * WINDOW_MILLIS, event.arrivalMillis() + 2 * WINDOW_MILLIS));
+        // Two nodes' times prove no order across a leap of the job's clock, so the timestamps then decide.
+        boolean mayHaveLeapt = recipe.troubles() == Troubles.Kind.WRONG_CLOCKS;
         long latestMillis = Math.max(doubt.untilMillis(), event.arrivalMillis() + 2 * WINDOW_MILLIS);
         return permit(
                 changes,
                 change -> change.arrivalMillis() < event.arrivalMillis() && isSureIn(doubt, change, event),
-                change -> change.arrivalMillis() <= latestMillis || recipe.raisesLevel());
+                change -> change.arrivalMillis() <= latestMillis
+                        || recipe.raisesLevel()
+                        || (mayHaveLeapt && change.stampMillis() <= event.stampMillis()));
     }
 
     private long latestForLookup(Sent cause, boolean isDirect) {
         // A job measures a sender's clock by its own, so in a gap it allows for the error of either.
         boolean isSound = recipe.traffic().hasSoundSenders() && recipe.troubles() != Troubles.Kind.WRONG_CLOCKS;
         // Below the latest level these may see any later table, and their keys then keep it.
-        if (recipe.raisesLevel() && !(isSound && isDirect && !recipe.traffic().growsUses())) {
+        if (recipe.raisesLevel()
+                && cause.arrivalMillis() < history.raisedAndCaughtUpMillis()
+                && !(isSound && isDirect && !recipe.traffic().growsUses())) {
             return Long.MAX_VALUE;
         }
         return gaps.around(cause)
