@@ -267,7 +267,8 @@
 - [CL13. Two spellings of a key had two states in a job's first stage](bugs/bug-CL13-spellings-of-a-key.md)
 - [CL14. An output's keys moved if somebody else registered their new schema](bugs/bug-CL14-key-id-registered-by-others.md)
 - [CL15. The Connect example turned a NULL into its column's default](bugs/bug-CL15-connect-null-as-default.md)
-- [CL16. A join can keep the older row of two spellings](bugs/bug-CL16-two-spellings-of-a-row.md)
+- [CL16. A join could keep the older row of two spellings](bugs/bug-CL16-two-spellings-of-a-row.md)
+- [CL17. A join by arrival took two spellings of a key for one sender](bugs/bug-CL17-two-spellings-taken-for-one-sender.md)
 - [CL2. With named ids, a key's state started afresh under a second id](bugs/bug-CL2-named-ids-split-a-key.md)
 - [CL3. Protobuf values were cut to the job's types](bugs/bug-CL3-protobuf-cut-to-fit.md)
 - [CL4. Avro read text as a decimal's bytes](bugs/bug-CL4-avro-unit-on-one-side.md)
@@ -455,6 +456,7 @@
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
 - [KN12. Some results depend on timing](bugs/bug-KN12-results-that-depend-on-timing.md)
+- [KN12a. A correction that has waited can show later ones too](bugs/bug-KN12a-corrections-that-show-later-records.md)
 - [KN1a. A `join` does not notice every late delivery](bugs/bug-KN1a-delivery-later-than-rows-are-kept.md)
 - [KN2. A pause changed a `join`'s answers if events had old timestamps](bugs/bug-KN2-old-stamps-in-a-backlog.md)
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
@@ -613,13 +615,22 @@
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
+- [TA1. A re-keyed stage that gained timers in event time missed alarms](bugs/bug-TA1-a-rekeyed-stage-gains-timers.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA2. The new rules for JSON inputs refused sound records](bugs/bug-TA2-sound-json-inputs-refused.md)
+- [TA2. `--same-key-bytes` stranded imported state](bugs/bug-TA2-vouching-strands-imported-state.md)
 - [TA3. Four losses passed `JsonCodec`'s comparison](bugs/bug-TA3-json-losses-that-passed.md)
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
+- [TA4. `import --start latest` replayed a topic onto imported counts](bugs/bug-TA4-latest-replays-onto-imported-state.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
+- [TA5. A JSON tree as a key has one state for each order of its fields](bugs/bug-TA5-json-trees-as-keys.md)
+- [TA6. The manual's way to re-key a stage dropped its watermarks](bugs/bug-TA6-rekeying-drops-watermarks.md)
+- [TB1. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB1-a-partition-from-level-two.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
+- [TB2. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB2-steps-from-the-floor.md)
 - [TB2. The way out of a blocked `joinAsOf` table blocked again](bugs/bug-TB2-way-out-blocks-again.md)
+- [TB3. A leader that was paused at a growth logged an old cut](bugs/bug-TB3-a-paused-leaders-cut.md)
+- [TB4. A backlog over two growths sent sound events to the late topic](bugs/bug-TB4-two-growths-in-a-backlog.md)
 - [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
 - [TB6. By arrival, one early stamp gave its key's whole backlog the latest row](bugs/bug-TB6-an-early-stamp-spoils-a-backlog.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
@@ -724,6 +735,8 @@
 - [TZ2. A split stream that had not begun seems to have begun](bugs/bug-TZ2-a-split-stream-seems-to-have-begun.md)
 - [TZ3. After a raise to level 3, running workers took no turns](bugs/bug-TZ3-no-turns-after-a-raise.md)
 - [TZ4. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TZ4-cut-key-groups-after-a-raise.md)
+- [TZ5. A restore forgets where its gap began](bugs/bug-TZ5-a-restore-forgets-a-confirmed-end.md)
+- [TZ6. A controller that starts writes no ticks until one leads](bugs/bug-TZ6-no-ticks-before-a-leader.md)
 - [U1. The trial of keys refused a sound job for good, even from its own savepoint](bugs/bug-U1-sound-keys-refused.md)
 - [U2. An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set](bugs/bug-U2-changes-that-descriptions-missed.md)
 - [U3. A field that was given up could come back where its type was used a second time](bugs/bug-U3-field-returns-by-another-path.md)

@@ -55,6 +55,7 @@ import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.time.WholeRecords;
 import dev.tidewater.engine.worker.broadcast.CallLookups;
+import dev.tidewater.engine.worker.broadcast.CallTimes;
 import dev.tidewater.engine.worker.join.AlignedJoin;
 import dev.tidewater.engine.worker.join.JoinOrderException;
 import dev.tidewater.engine.worker.join.JoinState;
@@ -100,6 +101,18 @@ public final class JobCall<K, V>
         }
     }
 
+    private final class Times implements CallTimes {
+        @Override
+        public long ownMillis() {
+            return timestampMillis;
+        }
+
+        @Override
+        public long firstTimerMillis() {
+            return timers.firstSetInEventTime();
+        }
+    }
+
     private final Stage<K, V> stage;
     private final JobTopology layout;
     private final StageIds partitionIds;
@@ -118,6 +131,7 @@ public final class JobCall<K, V>
     private final Emissions emissions;
     private final JoinCall<K, V> joinCall;
     private final CallLookups lookups;
+    private final CallTimes times = new Times();
     private final SourceMarker marker;
 
     private final ServiceReplies replies = new ServiceReplies();
@@ -172,7 +186,12 @@ public final class JobCall<K, V>
         }
         this.stage = stage;
         this.lookups = new CallLookups(stage);
-        this.marker = new SourceMarker(job, stage, () -> features.has(Feature.LATE_TURNS), joins.needOfOrigins(stage));
+        this.marker = new SourceMarker(
+                job,
+                stage,
+                () -> features.has(Feature.LATE_TURNS),
+                joins.needOfOrigins(stage),
+                joins.needOfSpellings(stage));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -185,7 +204,11 @@ public final class JobCall<K, V>
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
         this.joinCall = new JoinCall<>(
-                joins, number, new AlignedJoin<>(stage, hasEventTime, this), new WaitingRecords(this), lookups);
+                joins,
+                number,
+                new AlignedJoin<>(stage, hasEventTime, () -> features.has(Feature.SPELLED_ROWS), this),
+                new WaitingRecords(this),
+                lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);
     }
 
@@ -376,6 +399,11 @@ public final class JobCall<K, V>
             then.accept(Optional.ofNullable(answer[0]));
         }
         return outcome;
+    }
+
+    /** Says that it has taken effect, or has been set aside. */
+    public void onTurnEnded() {
+        lookups.onTurnEnded(times);
     }
 
     public CallLookups lookups() {

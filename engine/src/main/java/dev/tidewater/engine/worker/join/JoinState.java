@@ -49,6 +49,9 @@ public final class JoinState {
     static final MapSpec<Integer, SenderFloors.Floor> FLOORS = new MapSpec<>(
             NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
 
+    static final ValueSpec<RowSpellings.Latest> SPELLING =
+            new ValueSpec<>(NAME_START + ".spelling", codec(RowSpellings.Latest::toBytes, RowSpellings.Latest::read));
+
     /** See {@link WaitingRecords}. A stage needs no join to have these two. */
     static final ValueSpec<Waiting> WAITING =
             new ValueSpec<>(NAME_START + ".turns", codec(Waiting::toBytes, Waiting::read));
@@ -60,6 +63,7 @@ public final class JoinState {
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
+            new ValueSpec<>(SPELLING.name(), Codecs.BYTES),
             new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
@@ -310,6 +314,18 @@ public final class JoinState {
                     change.sentAfterMillis(),
                     key == change.stampMillis() ? IN_ORDER : change.stampMillis(),
                     value);
+        }
+
+        EarlierRow withValue(byte[] other) {
+            return new EarlierRow(
+                    replacedMillis,
+                    wasPrompt,
+                    wasLoaded,
+                    wasFromBacklog,
+                    stamper,
+                    sentAfterMillis,
+                    outOfOrderStamp,
+                    other);
         }
 
         /** The timestamp of the change that an entry of {@link #ROWS} stands for. */
