@@ -119,6 +119,27 @@ class TimeUnderFaultsTest extends StagedTimes {
         assertThat(published).as("once the partition is really idle").endsWith("late ann");
     }
 
+    /** Together the pauses end at every phase of a read's timeout. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 9, 10, 11, 12})
+    void theWaitForSendersCountsFromTheEndOfAnOutageAndNotFromItsLastFailure(int pauseSeconds) {
+        start(() -> timed(byField().idleAfter(Duration.ofSeconds(5))), 0);
+        send("ann", now());
+        runSeconds(1);
+        long madeMillis = now();
+
+        List<Runnable> mends = IntStream.range(0, 3)
+                .mapToObj(i -> cluster.kafka().broker(i).pause())
+                .toList();
+        runSeconds(pauseSeconds);
+        mends.forEach(Runnable::run);
+        runSeconds(JAVA_PRODUCER_SECONDS + 1);
+        send("ann", madeMillis);
+        runSeconds(2);
+
+        assertThat(published).containsExactly("out ann", "out ann");
+    }
+
     /** One that is cut off, or whose transactions have no coordinator, leaves no trace in the topic. Only the timeout protects it. */
     @ParameterizedTest
     @CsvSource({"5,late ann", "60,out ann"})

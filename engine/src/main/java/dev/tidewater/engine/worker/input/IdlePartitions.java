@@ -47,13 +47,16 @@ final class IdlePartitions {
     void onAnswer(Result<?> read, List<InputQueue> queues, long roundNanos) {
         long nowNanos = loop.nanos();
         for (InputQueue queue : queues) {
-            if (read instanceof Result.Failed) {
+            // An outage lasts until the first read that is answered, which may come almost a timeout after the last
+            // failure.
+            if (read instanceof Result.Failed || queue.hasLastReadFailed) {
                 queue.onOutage(loop.jobNanos());
             } else if (nowNanos - queue.answeredNanos > patienceNanos(roundNanos)) {
                 queue.onInterruption(loop.jobNanos());
             }
             queue.openedJobNanos = Math.min(queue.openedJobNanos, loop.jobNanos() - (nowNanos - queue.answeredNanos));
             queue.answeredNanos = nowNanos;
+            queue.hasLastReadFailed = read instanceof Result.Failed;
         }
     }
 

@@ -144,6 +144,8 @@ public final class InputQueue implements RangeInput {
     /** When a read of its partition was last answered, or else when it was opened. */
     long answeredNanos;
 
+    boolean hasLastReadFailed;
+
     long retryAtNanos = Long.MIN_VALUE;
 
     RangeStatus.Reading reading = RangeStatus.Reading.UNKNOWN;
