@@ -32,6 +32,3 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - If a job that goes by the senders' bytes loses its control log, a controller without `--partitions` asks for a `-rekeyed` topic before it advises `--recover-job`.
->>=======
-- If a job that goes by the senders' bytes loses its control log, a controller without `--partitions` asks for a `-rekeyed` topic before it advises `--recover-job`.
->>>>>>> bc6aaaf44
