@@ -456,6 +456,7 @@
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
 - [KN12. Some results depend on timing](bugs/bug-KN12-results-that-depend-on-timing.md)
+- [KN12a. A correction that has waited can show later ones too](bugs/bug-KN12a-corrections-that-show-later-records.md)
 - [KN1a. A `join` does not notice every late delivery](bugs/bug-KN1a-delivery-later-than-rows-are-kept.md)
 - [KN2. A pause changed a `join`'s answers if events had old timestamps](bugs/bug-KN2-old-stamps-in-a-backlog.md)
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
@@ -622,6 +623,8 @@
 - [TA4. Three losses passed `AvroCodec`'s check](bugs/bug-TA4-avro-losses-that-passed.md)
 - [TA4. `import --start latest` replayed a topic onto imported counts](bugs/bug-TA4-latest-replays-onto-imported-state.md)
 - [TA5. A job that came from an earlier build never had its clock noted](bugs/bug-TA5-clock-that-was-never-noted.md)
+- [TA5. A JSON tree as a key has one state for each order of its fields](bugs/bug-TA5-json-trees-as-keys.md)
+- [TA6. The manual's way to re-key a stage dropped its watermarks](bugs/bug-TA6-rekeying-drops-watermarks.md)
 - [TB1. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB1-a-partition-from-level-two.md)
 - [TB1. Compaction during a table's first load gave wrong joins](bugs/bug-TB1-table-in-a-backlog.md)
 - [TB2. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB2-steps-from-the-floor.md)
@@ -630,9 +633,7 @@
 - [TB4. A backlog over two growths sent sound events to the late topic](bugs/bug-TB4-two-growths-in-a-backlog.md)
 - [TB5. After a growth, a key's late record could overtake its earlier one](bugs/bug-TB5-late-record-overtakes-after-a-growth.md)
 - [TB6. By arrival, one early stamp gave its key's whole backlog the latest row](bugs/bug-TB6-an-early-stamp-spoils-a-backlog.md)
-- [TC1. After a raise to level 3, running workers took no turns](bugs/bug-TC1-no-turns-after-a-raise.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
-- [TC2. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TC2-cut-key-groups-after-a-raise.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
@@ -661,14 +662,12 @@
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)
 - [TJ1. Another field's getter let a null in JSON state come back as a default](bugs/bug-TJ1-another-getter-excused-a-null.md)
 - [TJ2. A getter's default still blocked its range if the class had no setter](bugs/bug-TJ2-default-in-a-class-with-no-setter.md)
-- [TK1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TK1-a-forgotten-leap-makes-a-stamp-early.md)
 - [TK1. An outage and a compacted table gave wrong joins](bugs/bug-TK1-compacted-table.md)
 - [TK10. An upgrade of an Avro schema could change stored values](bugs/bug-TK10-avro-resolutions.md)
 - [TK11. A job that was blocked on its first record skipped what retention deleted](bugs/bug-TK11-blocked-on-the-first-record.md)
 - [TK12. A table from `asTable()` lost a late change for good](bugs/bug-TK12-late-change-of-as-table.md)
 - [TK13. A read by name left out which case of a sealed interface a value is](bugs/bug-TK13-case-of-a-sealed-interface.md)
 - [TK14. After two joins in a row, a third join's whole backlog was joined with nothing](bugs/bug-TK14-a-table-waits-for-a-stream.md)
-- [TK2. A split stream that had not begun seems to have begun](bugs/bug-TK2-a-split-stream-seems-to-have-begun.md)
 - [TK2. With `Partitioner.NONE`, one key's requests to a service ran together and out of order](bugs/bug-TK2-requests-out-of-order-without-a-partitioner.md)
 - [TK3. `JsonCodec` committed `null`, which it could not read](bugs/bug-TK3-json-null.md)
 - [TK4. `JsonCodec` wrote `{}` for a value whose fields it could not see](bugs/bug-TK4-json-without-its-fields.md)
@@ -732,6 +731,12 @@
 - [TX6. A slow clock was never learnt from a sender of transactions](bugs/bug-TX6-a-slow-sender-of-transactions.md)
 - [TX7. A broadcast row with an older schema id stood in for a compacted one](bugs/bug-TX7-an-older-id-stands-in.md)
 - [TY1. In a short backlog, a part of a clock's error was taken for the whole](bugs/bug-TY1-part-of-an-error-taken-for-the-whole.md)
+- [TZ1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TZ1-a-forgotten-leap-makes-a-stamp-early.md)
+- [TZ2. A split stream that had not begun seems to have begun](bugs/bug-TZ2-a-split-stream-seems-to-have-begun.md)
+- [TZ3. After a raise to level 3, running workers took no turns](bugs/bug-TZ3-no-turns-after-a-raise.md)
+- [TZ4. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TZ4-cut-key-groups-after-a-raise.md)
+- [TZ5. A restore forgets where its gap began](bugs/bug-TZ5-a-restore-forgets-a-confirmed-end.md)
+- [TZ6. A controller that starts writes no ticks until one leads](bugs/bug-TZ6-no-ticks-before-a-leader.md)
 - [U1. The trial of keys refused a sound job for good, even from its own savepoint](bugs/bug-U1-sound-keys-refused.md)
 - [U2. An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set](bugs/bug-U2-changes-that-descriptions-missed.md)
 - [U3. A field that was given up could come back where its type was used a second time](bugs/bug-U3-field-returns-by-another-path.md)
