@@ -102,6 +102,19 @@ public final class TimerChanges implements Timers {
         changes.forEach(action);
     }
 
+    /** The end of time if there is none. */
+    long firstSetInEventTime() {
+        long first = Long.MAX_VALUE;
+        if (!changes.isEmpty()) {
+            for (Map.Entry<Timer, Boolean> change : changes.entrySet()) {
+                if (change.getValue() && change.getKey().domain() == Timer.Domain.EVENT_TIME) {
+                    first = Math.min(first, change.getKey().atMillis());
+                }
+            }
+        }
+        return first;
+    }
+
     /** The call may take effect much later, so only it can tell. */
     public boolean wasDueWhenSet(Timer timer) {
         return !dueWhenSet.isEmpty() && dueWhenSet.contains(timer);
