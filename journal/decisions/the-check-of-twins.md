@@ -59,7 +59,7 @@ The five planted bugs of the first version are still caught. The check also foun
 ### What it found in the fixes, and what it missed
 | trait and seeds | in | what they showed |
 | --- | --- | --- |
-| `LOOKUP_BY_A_TIMER` 116, 124, 128 | 6a13ac9c2 | A late record behind an erasure missed a change that came before it, since a timer at its own old time released it. The exemption for KN4b hid that from ordinary seeds. |
+| `LOOKUP_BY_A_TIMER` 116, 124, 128 | 6a13ac9c2 | A late record behind an erasure missed a change that came before it, since a timer at its own old time released it. The exemption for KN4b hid that from ordinary seeds, so a test now runs these and excuses only later rows. |
 | `LOOKUP_WITH_WRONG_CLOCKS` 219 | 6a13ac9c2 | A worker's clock jumped inside a range's own window, which then counted as a gap. A slow sender missed a change in calm. |
 | `JOIN_WITH_HELD_CHANGES` 118 | a326e8976 | For ten seconds after an election, a backlog counted a change that had come after the event. |
 

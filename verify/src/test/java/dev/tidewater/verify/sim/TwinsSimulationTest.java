@@ -46,6 +46,21 @@ class TwinsSimulationTest {
                 .isPositive();
     }
 
+    /** KN4b keeps this trait out of the seeds above, but it explains only later rows. */
+    @Test
+    void aTimersLookupMissesNoChange() {
+        Campaign campaign = Campaign.run(
+                seed -> new TwinsSimulation(seed, Trait.LOOKUP_BY_A_TIMER),
+                113,
+                16,
+                Runtime.getRuntime().availableProcessors(),
+                _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .allMatch(failure -> failure.contains("BROADCAST_LOOKUP sees a later change"));
+    }
+
     @TestFactory
     Stream<DynamicTest> eachExemptTraitStillMeetsItsBug() {
         Map<Trait, Optional<Throwable>> failures = Stream.of(Trait.values())

@@ -53,7 +53,7 @@ final class Batch {
         }
     }
 
-    /** Describes the first thing that is wrong or missing in what the twin has written. */
+    /** Describes something that is wrong or missing in what the twin has written. A later row never hides a missed change, which is worse. */
     Optional<String> judge() {
         List<Item> items =
                 read(Script.USES, recipe.traffic().allowsLateness() ? Script.ALLOWED_LATENESS : Duration.ZERO);
@@ -62,7 +62,9 @@ final class Batch {
             items = apply(index, items);
         }
         items.forEach(item -> answers.add(Graph.RESULTS.topic(), item.key(), item.text()));
-        return breaches.stream().findFirst().or(() -> observed.answers().differenceFrom(answers));
+        return breaches.stream()
+                .min(Comparator.comparing(breach -> breach.contains(Choices.LATER_ROW)))
+                .or(() -> observed.answers().differenceFrom(answers));
     }
 
     private List<Item> read(String topic, Duration allowed) {

@@ -12,6 +12,9 @@ import java.util.stream.IntStream;
  * rows, the batch computation goes on with the one that the twin chose.
  */
 final class Choices {
+    /** An absent row counts as one of these if a later change deletes it. */
+    static final String LATER_ROW = "sees a later change";
+
     private record Call(int step, String key, String text) {}
 
     private record Reader(int step, String key) {}
@@ -49,10 +52,11 @@ final class Choices {
         if (permitted.rows().contains(row)) {
             return Optional.empty();
         }
-        boolean isTooOld = new RowRules.Permitted(permitted.changes(), 0, permitted.least())
+        List<Sent> changes = permitted.changes();
+        boolean mayBeLater = new RowRules.Permitted(changes, permitted.most(), changes.size())
                 .rows()
                 .contains(row);
-        String fault = row.isEmpty() ? "finds no row" : isTooOld ? "misses a change" : "sees a later change";
+        String fault = mayBeLater ? LATER_ROW : "misses a change";
         return Optional.of("%s %s: %s of %s has %s and not one from %s to %s, for %s"
                 .formatted(
                         recipe.steps().get(step),
