@@ -11,7 +11,7 @@ If the two runs differ only in what we do not look at, the case is a bug or a ch
 ## What the check found
 | remainder | bug | verdict |
 | --- | --- | --- |
-| A | [BV6a](../bugs/bug-BV6a-a-wrong-clock-that-nobody-saw.md), [KN2a](../bugs/bug-KN2a-arrival-in-a-backlog.md) | It stands where no node ran. Three other kinds of gap are choices. |
+| A | [BV6a](../bugs/bug-BV6a-a-wrong-clock-that-nobody-saw.md), [KN2a](../bugs/bug-KN2a-arrival-in-a-backlog.md) | It stands where no node ran. Four other kinds of gap are choices. |
 | B | [KN1a](../bugs/bug-KN1a-delivery-later-than-rows-are-kept.md) | It stands. |
 | C | [TX4a](../bugs/bug-TX4a-another-writers-later-changes.md) | It stands, but the argument covered only half. |
 | D | [ER1](../bugs/bug-ER1-erasure-without-a-sound-mark.md), [LX3](../bugs/bug-LX3-keys-take-their-watermark-along.md) | It stands. Two more cases came under its name, and were fixed instead. |
@@ -22,7 +22,7 @@ If the two runs differ only in what we do not look at, the case is a bug or a ch
 | I | [E6](../bugs/bug-E6-lost-commits-results-arrive-late.md) | A choice. |
 
 **A.** With no node running, nothing in Kafka orders two topics: offsets are per partition, and a broker indexes records only by their own timestamps. So the two runs agree.
-But the job has gaps at other times too, and there the order could have been known. The design accepts each of them, and the manual lists them beside the rule.
+But the job has gaps at other times too, and there the order could have been known. The design accepts the first three, and the manual lists them beside the rule.
 `BroadcastClocksTest.inAGapTheStampOfAClockThatHasNewlyFallenBehindDecides` and `JoinWindowsTest.inAGapTheStampsDecide` assert it.
 
 | gap | what it would take |
@@ -30,6 +30,7 @@ But the job has gaps at other times too, and there the order could have been kno
 | From a savepoint until its restore, although the old job's controllers may have ticked on. | The new job would have to read another job's topic, while a savepoint is meant to need nothing else of its job. |
 | Ticks are lost or refused. | The job would have to stop until they are back, and lost ones never are. |
 | A node's clock leaps, for a `join`. | The join compares nodes' times. It would have to compare offsets, as a lookup does. |
+| Controllers have restarted, and none leads yet. That lasts some seconds. | A controller would have to tick without the job's clock, which only a leader has. |
 
 **B.** The job that keeps up has read the same in both runs, and any wait is a threshold that some sender exceeds. The old bug's other half, an event that is older than a swept deletion, could be known, and was fixed.
 `JoinOrderTest.aJoinThatKeepsUpDoesNotWaitForAChangeThatIsHeldUpEvenByStamps` asserts the rule.

@@ -21,3 +21,4 @@ A test that is changed must stay as strict, and somebody who did not change it c
 | cd7aef7c8 | `JoinOrderBehindAStageTest` | The question about a held change is asserted at level 2. At level 3 the rows are, with and without an answer. | As strict. The question goes on purpose. |
 | cd7aef7c8 | `JoinOrderTest` | The case of a key that must not go back pauses the controllers too. KN1a's expected failure asserts the stated rule. | As strict. The case needs a gap, and has the same rows. |
 | 6a13ac9c2 | `BroadcastStagesTest` | Expected failures and a lower bound become equality with calm. | Stricter. |
+| d0f7ea022 | `JoinOrderTest`, `JoinOrderBehindAStageTest` | A key's floor is asserted in a backlog with ticks. In a gap, a sound event behind an early stamp must now get its own row. | As strict, for a narrower promise: in a gap a key may go back, as in 9d552cb60. The old cases had asserted a row that breaks PR85. |
