@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,12 @@ public final class AlignedJoin<K, V> {
 
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
+    private final BooleanSupplier notesSpellings;
     private final Context context;
 
-    public AlignedJoin(Stage<K, V> stage, boolean hasEventTime, Context context) {
+    /** @param notesSpellings whether the job's feature level allows {@link RowSpellings} */
+    public AlignedJoin(Stage<K, V> stage, boolean hasEventTime, BooleanSupplier notesSpellings, Context context) {
+        this.notesSpellings = notesSpellings;
         this.stage = stage;
         this.hasEventTime = hasEventTime;
         this.context = context;
@@ -89,8 +93,16 @@ public final class AlignedJoin<K, V> {
                 ? SourceTime.UNKNOWN
                 : input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
         if (isChange) {
+            Optional<RowSpellings> spellings = lookup.hasRowsWithSeveralSpellings() && notesSpellings.getAsBoolean()
+                    ? RowSpellings.of(context, input.onThisClock(arrival.source(), true, summary.lastDueMillis()))
+                    : Optional.empty();
+            if (spellings.isPresent() && spellings.get().isOvertaken(input.rule())) {
+                spellings.get().placeInHistory(Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()));
+                return;
+            }
             boolean isKept = keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
+            spellings.ifPresent(present -> present.onApplied(isKept, lookup.hasRow(context)));
             if (!(isKept && input.rule().deletions().isRecorded()) && !lookup.hasRow(context)) {
                 clearForgotten();
             }
@@ -117,6 +129,13 @@ public final class AlignedJoin<K, V> {
             case JOIN, DROP, DEAD_LETTER -> release(timer.number());
             case TURN, TURN_DROP, TURN_DEAD_LETTER -> new WaitingRecords(context).release(timer.number());
             case WATERMARK -> Optional.empty();
+            case SETTLE -> {
+                if (input == null
+                        || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
+                    RowSpellings.onSettled(context, timer.atMillis());
+                }
+                yield Optional.empty();
+            }
             case SWEEP -> {
                 sweep(input, timer);
                 yield Optional.empty();
