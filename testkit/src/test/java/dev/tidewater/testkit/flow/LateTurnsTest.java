@@ -13,6 +13,7 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.WindowUpdate;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.api.spi.StoredFormats;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
@@ -142,7 +143,7 @@ class LateTurnsTest {
     }
 
     @Test
-    void aWindowWithNeitherAMergeNorACodecForItsRecordsGivesEachCorrectionTheTotal() {
+    void aWindowWithNeitherAMergeNorACodecForItsRecordsAlsoAddsOneRecordInEachCorrection() {
         Rig rig = new Rig(
                 Disruption.NONE,
                 2,
@@ -158,8 +159,10 @@ class LateTurnsTest {
         rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
         rig.send("left", "k", "a20", 30).send("left", "k", "a300", 20).send("left", otherSender(), "a4000", 40);
 
-        assertThat(rig.watermark(200).results())
-                .containsExactly("a CLOSED 4001", "a CORRECTION 4321", "a CORRECTION 4321");
+        List<String> results = rig.watermark(200).results();
+
+        assertThat(results).hasSize(3).startsWith("a CLOSED 4001").endsWith("a CORRECTION 4321");
+        KnownBug.expectFailure("KN12a", "4321", () -> assertThat(results.get(1)).isEqualTo("a CORRECTION 4021"));
     }
 
     @Test
