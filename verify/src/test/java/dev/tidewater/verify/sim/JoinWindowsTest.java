@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
@@ -66,7 +67,38 @@ class JoinWindowsTest extends StagedPrices {
     }
 
     @Test
-    void soTheyDoInEveryBacklogAtLevel2() {
+    void anEventThatIsStampedBeforeAnOutageSeesTheChangesThatMayHaveComeFirst() {
+        answerAChangeWithAStampFromBefore(Outage.RESTART);
+
+        assertHealthyWith(1L, 2L);
+    }
+
+    @Test
+    void soItDoesAfterARestore() {
+        answerAChangeWithAStampFromBefore(Outage.RESTORE);
+
+        KnownBug.expectFailure("TZ5", "[1L, 1L]", () -> assertHealthyWith(1L, 2L));
+    }
+
+    @Test
+    void aControllerThatHasJustStartedSeesRecordsArrive() {
+        goBy(JoinOrder.ARRIVAL);
+        cluster.machines().forEach(Machine::kill);
+        pass(30);
+        cluster.controllers().forEach(cluster::boot);
+        world.timeline().runFor(500 * MILLIS);
+        produce(ROWS, 2, 0);
+        world.timeline().runFor(300 * MILLIS);
+        produce(INPUT, 0, 3_000);
+        pass(30);
+        cluster.workers().forEach(cluster::boot);
+        pass(40);
+
+        KnownBug.expectFailure("TZ6", "[1L]", () -> assertHealthyWith(2L));
+    }
+
+    @Test
+    void atLevel2TheStampsDecideInEveryBacklog() {
         JoinWindowsTest job = new JoinWindowsTest();
         job.cluster.pinFeatureLevel(2);
         job.start();
@@ -258,6 +290,15 @@ class JoinWindowsTest extends StagedPrices {
     /** It was sent while the row was 1, and is no backfill. */
     private void sendAnEventFromTheStart() {
         write(INPUT, "key", "0", world.timeline().wallMillis() - startedMillis);
+    }
+
+    private void answerAChangeWithAStampFromBefore(Outage outage) {
+        goBy(JoinOrder.ARRIVAL);
+        use("key");
+        during(outage, () -> {
+            price("key", "2");
+            sendAnEventFromTheStart();
+        });
     }
 
     private void answerAChangeByASlowClock() {
