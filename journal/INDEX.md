@@ -384,6 +384,7 @@
 - [I6. A disk's probe, and late copies of the control state, were never deleted](bugs/bug-I6-files-that-nobody-deleted.md)
 - [I7. A first call to a distant broker could fail with "no leader"](bugs/bug-I7-no-leader-from-an-earlier-question.md)
 - [IW1. The wait for senders was counted from an outage's last failed read](bugs/bug-IW1-wait-counted-from-the-last-failure.md)
+- [IW2. A restart with empty disks waited for workers that were all there](bugs/bug-IW2-restart-waits-for-nobody.md)
 - [J1. Sorting sets in JSON broke sound types](bugs/bug-J1-sorted-sets-broke-sound-types.md)
 - [J2. A flow with two branches failed on records with no usable hash](bugs/bug-J2-fingerprint-needs-a-hash.md)
 - [JB1. A new job skipped rows that were deleted later](bugs/bug-JB1-deleted-rows-skipped.md)

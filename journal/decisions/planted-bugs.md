@@ -93,3 +93,7 @@ We added a job rather than change `ALARMS`, whose seeds therefore run as they di
 A bug in publishing needed the ledger's last act, which one seed in six reaches. The `OUTPUTS` job starts there, and caught each of its thirteen bugs within 40 seeds.
 A hunt that outlasts 100 seeds now goes on in a JVM that has the optimising compiler. `SimulationTest` runs beside `PlantedBugsIT`, not after it. No hunt has fewer seeds or another checker.
 We have not timed the whole suite since.
+
+## Bugs that the recorded order hid
+Once the order of the inputs was recorded, three planted bugs were no longer caught, though no safeguard had been removed.
+Two of those safeguards now decide an answer only below feature level 3, so `LevelTwoTest` repeats their tests there. The third bug changed a constant whose use had moved to another class, where the compiler had inlined it. It now changes that use.

@@ -4,6 +4,7 @@ import dev.tidewater.engine.controller.autoscale.Debouncer;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.Holding;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Chooses the workers for a plan after a restart, of the whole job or of one worker, so that each gets back what its disk holds. */
@@ -37,6 +39,10 @@ final class Restarts {
     private final Debouncer<Term> arrivals;
     private final Set<Term> examined = new HashSet<>();
     private final Map<String, Long> returnedNanos = new HashMap<>();
+
+    /** The workers' ids by their terms, which the control log forgets when a term ends. */
+    private final Map<Term, String> ids = new HashMap<>();
+
     private long heldAfterPlan = -1;
     private long heldUntilNanos;
 
@@ -54,6 +60,7 @@ final class Restarts {
         this.holdings = holdings;
         Duration quiet = context.settings().failureTimeout().multipliedBy(QUIET_TIMEOUTS);
         this.arrivals = new Debouncer<>(quiet, quiet.multipliedBy(8));
+        noteIds();
     }
 
     /**
@@ -87,6 +94,7 @@ final class Restarts {
         Map<Term, Long> held = bytesOnDisks(currentEpochStates());
         boolean mayMoreCome = !isOverdue && !admissions.isQuietFor(QUIET_TIMEOUTS * context.failureTimeoutNanos());
         if (mayMoreCome
+                && !areAllOwnersBack(here)
                 && isWorthWaiting(
                         here.size(),
                         held.values().stream().mapToLong(Long::longValue).sum())) {
@@ -102,6 +110,7 @@ final class Restarts {
 
     /** The spares that have just come back with much of the state that other workers are still fetching from the store. */
     List<Term> returned() {
+        noteIds();
         List<Term> spares = candidates.fill(List.of(), Integer.MAX_VALUE, List.of(Role.SPARE));
         examined.removeIf(term -> !heartbeats.isAlive(term));
         List<Term> fresh =
@@ -121,6 +130,20 @@ final class Restarts {
                 .toList();
         returned.forEach(term -> returnedNanos.put(state.member(term).id(), context.nanos()));
         return returned;
+    }
+
+    private void noteIds() {
+        state.members().forEach(member -> ids.put(member.term(), member.id()));
+        if (ids.size() > state.members().size() && !candidates.hasOrphans()) {
+            ids.keySet().retainAll(state.members().stream().map(Member::term).collect(Collectors.toSet()));
+        }
+    }
+
+    /** No disk with more of the state is then still to come, however little these have. */
+    private boolean areAllOwnersBack(List<Term> here) {
+        Set<String> back = here.stream().map(term -> state.member(term).id()).collect(Collectors.toSet());
+        return here.size() >= candidates.wanted()
+                && candidates.owners().stream().map(ids::get).allMatch(id -> id != null && back.contains(id));
     }
 
     /** A restarted worker can join only when its last term has been closed, and can be given ranges only when it has committed. */
