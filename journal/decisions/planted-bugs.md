@@ -97,3 +97,6 @@ We have not timed the whole suite since.
 ## Bugs that the recorded order hid
 Once the order of the inputs was recorded, three planted bugs were no longer caught, though no safeguard had been removed.
 Two of those safeguards now decide an answer only below feature level 3, so `LevelTwoTest` repeats their tests there. The third bug changed a constant whose use had moved to another class, where the compiler had inlined it. It now changes that use.
+
+Three more went uncaught after later fixes. One guards level 2 only, and joined `LevelTwoTest`. One stopped a single way of logging a cut when standbys had given it a second, and now stops both.
+The test of the third ran in a gap, where floors no longer bind, and now also runs with the controllers watching.

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,5 +35,14 @@ class LevelTwoTest {
         job.start();
 
         job.throughMovesKillsAndSickBrokersEachEventSeesWhatWasWrittenBeforeItAndNoKeyGoesBack(seed);
+    }
+
+    @Test
+    void aLookupThatIsStartedAheadOfItsTurnSeesNoOldTable() {
+        BroadcastFaultsTest job = new BroadcastFaultsTest();
+        job.cluster.pinFeatureLevel(2);
+        job.start();
+
+        job.eventsThatAreStartedAheadOfTheirTurnAreNeitherLostNorShownAnOldTable();
     }
 }

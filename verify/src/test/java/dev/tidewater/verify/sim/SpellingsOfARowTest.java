@@ -15,6 +15,8 @@ import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join whose senders write keys in upper or lower case. A row is a digit, and a result is its event's number followed by the row that it saw, or 0. */
 class SpellingsOfARowTest extends StagedCounts {
@@ -103,16 +105,18 @@ class SpellingsOfARowTest extends StagedCounts {
         assertEachKeyGives(10L, 22L, 33L, 40L, 55L);
     }
 
-    @Test
-    void byArrivalWhatAnEventSeesDoesNotBindTheEarlierEventsOfAnotherSpelling() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void byArrivalWhatAnEventSeesDoesNotBindTheEarlierEventsOfAnotherSpelling(boolean isGap) {
         startOneWorker();
         write(INPUT, LOWER, "1");
         order(new Remedy.OrderJoin("joined", JoinOrder.ARRIVAL));
-        cluster.machines().forEach(Machine::kill);
+        List<Machine> away = List.copyOf(isGap ? cluster.machines() : cluster.workers());
+        away.forEach(Machine::kill);
         write(INPUT, UPPER, "2");
         write(ROWS, LOWER, "3");
         write(INPUT, LOWER, "3");
-        cluster.machines().forEach(cluster::boot);
+        away.forEach(cluster::boot);
         pass(60);
 
         assertEachKeyGives(10L, 20L, 33L);
