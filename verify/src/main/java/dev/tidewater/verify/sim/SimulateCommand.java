@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import dev.tidewater.verify.sim.fleet.FleetSimulation;
 import dev.tidewater.verify.sim.fleet.FleetStage;
+import dev.tidewater.verify.sim.fleet.FleetStep;
 import dev.tidewater.verify.sim.twins.Disturbance;
 import dev.tidewater.verify.sim.twins.Step;
 import dev.tidewater.verify.sim.twins.Trait;
@@ -12,6 +13,7 @@ import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Violation;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +73,23 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(
             names = "--fleet",
             paramLabel = "PEAK",
-            description = "Instead, grows one large fleet to this many workers and back, and counts what that costs.")
+            description =
+                    "Instead, takes one large fleet of this many workers through moves and mass failures, and counts what they cost.")
     private @Nullable Integer fleet;
+
+    @Option(
+            names = "--steps",
+            paramLabel = "STEP",
+            split = ",",
+            description =
+                    "With --fleet: some of ${COMPLETION-CANDIDATES}, beginning with one of the first two (default: each of them).")
+    private @Nullable List<FleetStep> steps;
+
+    // Shows a leader that falls behind its fleet, and is deposed for it. Off by default, since such a run does not
+    // repeat
+    // exactly. Turn it on to time a large fleet's recovery. See journal/decisions/the-leader-of-thousands.md.
+    @Option(names = "--charge", description = "With --fleet: a controller's processor time passes as simulated time.")
+    private boolean charge;
 
     @Override
     public Integer call() {
@@ -84,6 +101,14 @@ public final class SimulateCommand implements Callable<Integer> {
         }
         if (fleet != null && (fleet < 2 || trace)) {
             throw new ParameterException(spec.commandLine(), "--fleet needs at least 2 workers, and has no --trace");
+        }
+        if (fleet == null && (steps != null || charge)) {
+            throw new ParameterException(spec.commandLine(), "only --fleet has --steps and --charge");
+        }
+        if (steps != null
+                && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEAK).contains(steps.getFirst()))) {
+            throw new ParameterException(
+                    spec.commandLine(), "--steps must begin with USUAL or PEAK, which start the job");
         }
         if (trait != null && job != SimulatedJob.TWINS) {
             throw new ParameterException(spec.commandLine(), "only --job TWINS has a --trait");
@@ -101,7 +126,8 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean runFleet(int peak, PrintWriter out) {
         out.println(FleetStage.HEADER);
         try {
-            new FleetSimulation(peak, seed != null ? seed : from, stage -> out.println(stage.row())).run();
+            new FleetSimulation(peak, seed != null ? seed : from, charge, stage -> out.println(stage.row()))
+                    .run(steps != null ? steps : FleetStep.ALL);
         } catch (Violation e) {
             out.println("FAILED: " + e.getMessage());
             return false;

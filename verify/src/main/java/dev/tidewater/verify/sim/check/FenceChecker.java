@@ -53,6 +53,7 @@ public final class FenceChecker implements SimPartition.Observer {
     private Consumer<ControlEvent> listener = _ -> {};
     private long generation;
     private long nextBatch;
+    private int claims;
 
     public FenceChecker(Coverage coverage, OwnershipChecker ownership) {
         this.coverage = coverage;
@@ -93,6 +94,11 @@ public final class FenceChecker implements SimPartition.Observer {
         return generation;
     }
 
+    /** How many the control log has had. */
+    public int claims() {
+        return claims;
+    }
+
     public void requireGeneration(long expected, String why) {
         if (generation != expected) {
             throw new Violation("P5", why + ", yet the controller of generation " + expected + " was deposed");
@@ -121,6 +127,7 @@ public final class FenceChecker implements SimPartition.Observer {
                 LOG.debug("control log at {}: {}", offset, claim);
                 generation = offset;
                 nextBatch = 1;
+                claims++;
             }
             case ControlRecord.Batch batch
             when batch.generation() != generation -> coverage.reached(Situation.DEPOSED_CONTROLLER_WROTE);

@@ -67,12 +67,21 @@ public final class LedgerSenders {
     }
 
     public void start() {
+        trimSomeInputs();
+        startSending();
+    }
+
+    /** So that their first offsets are not 0. A job that exists already would miss what is trimmed. */
+    public void trimSomeInputs() {
         for (SimPartition partition : kafka.partitions(Ledger.INPUT)) {
             if (dice.chance(0.3)) {
                 partition.produce(List.of(), 0, dice.between(1, 1_000_000));
                 partition.trim(partition.extent().end());
             }
         }
+    }
+
+    public void startSending() {
         if (dice.chance(0.02)) {
             floodDue = true;
             world.timeline().after(dice.uniform(0, scenario.stormNanos()), this::floodIfDue);

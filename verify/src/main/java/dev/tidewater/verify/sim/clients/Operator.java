@@ -40,6 +40,7 @@ public final class Operator {
     private final SimLoop loop;
     private final Client client;
     private Optional<JobStatus> status = Optional.empty();
+    private long pollNanos = POLL_NANOS;
     private boolean stopped;
 
     public Operator(World world, Scenario scenario, Cluster cluster, Supplier<Optional<Move>> lastMove) {
@@ -66,6 +67,11 @@ public final class Operator {
         poll();
     }
 
+    public void watch(long intervalNanos) {
+        pollNanos = intervalNanos;
+        poll();
+    }
+
     /** Gives no more orders, but goes on watching. */
     public void stop() {
         stopped = true;
@@ -83,7 +89,7 @@ public final class Operator {
     private void poll() {
         client.status(result -> {
             status = result instanceof Result.Ok<JobStatus>(JobStatus fresh) ? Optional.of(fresh) : Optional.empty();
-            loop.schedule(POLL_NANOS, this::poll);
+            loop.schedule(pollNanos, this::poll);
         });
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.fleet;
 
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 
+import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -22,6 +23,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.jobs.LedgerOracle;
 import dev.tidewater.verify.sim.jobs.LedgerResult;
+import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Violation;
 import dev.tidewater.verify.sim.world.World;
@@ -32,22 +34,30 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * An evening and a night of a large fleet, under the same checkers as any seed: all its workers join at once, it grows by
- * 60%, loses one worker in a hundred, and shrinks; then half of it stalls. Computing takes no simulated time, so this shows what grows with the
- * fleet in messages and requests, and not in processor time.
+ * A large fleet under the same checkers as any seed. All its workers join at once, and then it goes through some {@link FleetStep steps}.
+ * Workers, brokers and the store compute in no time. So do controllers unless they are charged, and a run in which they are does not repeat exactly.
  */
 public final class FleetSimulation {
     private static final long STEADY_NANOS = 10 * SECONDS;
     private static final long READING_INTERVAL_NANOS = 2 * SECONDS;
+
+    private static final long STATUS_INTERVAL_NANOS = SECONDS;
+    private static final long BROKER_FAILOVER_NANOS = 10 * SECONDS;
+    private static final long RESTART_NANOS = 3 * SECONDS;
+    private static final int ZONES = 3;
+
+    /** The limit that is meant for any seed's few machines is given to each so many. */
+    private static final int MACHINES_OF_A_SEED = 16;
 
     private final int peak;
     private final Scenario scenario;
     private final World world;
     private final Cluster cluster;
     private final LedgerOracle oracle = new LedgerOracle();
-    private final TrafficCounter traffic = new TrafficCounter();
+    private final TrafficCounter traffic;
     private final LedgerSenders senders;
     private final Operator operator;
     private final Readers readers;
@@ -55,14 +65,22 @@ public final class FleetSimulation {
     private final ExactlyOnceChecker exactlyOnce;
     private final ProgressChecker progress;
     private final Consumer<FleetStage> onStage;
-    private boolean sending = true;
+    private final FenceChecker fences;
+    private final ResultWaits waits;
+    private boolean sending;
+    private int size;
+    private long plan;
 
-    public FleetSimulation(int peak, long seed, Consumer<FleetStage> onStage) {
+    /** @param charged whether a controller's processor time passes as simulated time */
+    public FleetSimulation(int peak, long seed, boolean charged, Consumer<FleetStage> onStage) {
         this.peak = peak;
         this.onStage = onStage;
         scenario = Scenario.ofFleet(peak);
         world = World.create(new Dice(seed).fork());
         cluster = new Cluster(world, scenario);
+        world.timeline().multiplyStepLimit(Math.ceilDiv(peak, MACHINES_OF_A_SEED));
+        traffic = new TrafficCounter(charged);
+        waits = new ResultWaits(world.timeline());
         cluster.tap(traffic::watch);
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         operator = new Operator(world, scenario, cluster, Optional::empty);
@@ -72,49 +90,96 @@ public final class FleetSimulation {
         ReadChecker reads = new ReadChecker(oracle, ownership::mayShow);
         readers = new Readers(world, cluster, senders, reads);
         OrderChecker order = new OrderChecker(scenario.outputPartitions());
-        cluster.kafka().observe(new FenceChecker(world.coverage(), ownership));
+        fences = new FenceChecker(world.coverage(), ownership);
+        fences.listen(event -> plan =
+                event instanceof ControlEvent.Planned planned ? planned.plan().number() : plan);
+        cluster.kafka().observe(fences);
         cluster.kafka()
                 .observe((partition, _, entry) -> LedgerResult.decode(partition, entry)
                         .ifPresent(result -> {
                             exactlyOnce.check(result);
                             order.check(partition, result);
                             reads.check(result);
+                            waits.onResult(result);
                         }));
     }
 
     /** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
-    public void run() {
-        int usual = scenario.workers();
-        int machines = usual + scenario.spares();
-        stage(machines + " join", () -> {
+    public void run(List<FleetStep> steps) {
+        int machines = scenario.workers() + scenario.spares();
+        // Once the job exists, a trim of what it has not read would rightly block it.
+        senders.trimSomeInputs();
+        stage(machines + " join", 0, () -> {
             cluster.start();
-            operator.watch();
+            operator.watch(STATUS_INTERVAL_NANOS);
             awaitStatus("all to join", job -> job.workers().size() == machines);
         });
-        stage("start on " + usual, () -> rescale(usual));
-        startLoad();
-        stage("steady on " + usual, () -> world.timeline().runFor(STEADY_NANOS));
-        stage(usual + " → " + peak, () -> rescale(peak));
-        stage("steady on " + peak, () -> world.timeline().runFor(STEADY_NANOS));
-        ownership.requireNoFailover("there were no faults");
-        int lost = Math.ceilDiv(peak, 100);
-        stage("lose " + lost, () -> lose(lost));
-        stage(peak + " → " + usual, () -> rescale(usual));
-        requireAtMostFenced(lost);
-        stage("half stall", this::stallHalf);
-        requireAtMostFenced(lost + Math.max(16, machines / 20));
+        steps.forEach(this::take);
         audit();
     }
 
-    private void stage(String name, Runnable action) {
+    private void take(FleetStep step) {
+        int otherSize = size == peak ? scenario.workers() : peak;
+        String move = " in " + size + " → " + otherSize;
+        int machines = cluster.workers().size();
+        int few = Math.ceilDiv(peak, 100);
+        switch (step) {
+            case USUAL -> resize(scenario.workers());
+            case PEAK -> resize(peak);
+            case STEADY -> stage("steady on " + size, 0, () -> world.timeline().runFor(STEADY_NANOS));
+            case LOSE_FEW -> stage("lose " + few, few, () -> lose(few));
+            case STALL -> stage("half stall", Math.max(16, machines / 20), this::stallHalf);
+            case ZONE -> loseZone("a zone", () -> {});
+            case RESTART -> stage("restart", machines, this::restart);
+            case ZONE_IN_MOVE -> loseZone("zone" + move, () -> beginMove(otherSize));
+            case RESTART_IN_MOVE -> {
+                replenish(otherSize);
+                stage("restart" + move, cluster.workers().size(), () -> {
+                    beginMove(otherSize);
+                    restart();
+                });
+            }
+        }
+    }
+
+    /** @param mostFenced how many terms may be fenced in it, other than those of workers that have been dismissed */
+    private void stage(String name, int mostFenced, Runnable action) {
         traffic.take();
+        waits.takeLongestNanos();
         long startNanos = world.timeline().now();
+        int claims = fences.claims();
+        int fenced = ownership.failovers();
         action.run();
-        onStage.accept(FleetStage.of(name, (double) (world.timeline().now() - startNanos) / SECONDS, traffic.take()));
+        onStage.accept(FleetStage.of(
+                name,
+                (double) (world.timeline().now() - startNanos) / SECONDS,
+                (double) waits.takeLongestNanos() / SECONDS,
+                fences.claims() - claims,
+                traffic.take()));
+        if (ownership.failovers() - fenced > mostFenced) {
+            throw new Violation(
+                    "P5",
+                    "%d terms were fenced in '%s', where %d would do"
+                            .formatted(ownership.failovers() - fenced, name, mostFenced));
+        }
+    }
+
+    private void resize(int workers) {
+        replenish(workers);
+        stage((size == 0 ? "start on " : size + " → ") + workers, 0, () -> {
+            long ordered = order(workers);
+            awaitStatus(
+                    "the rescale to " + workers,
+                    job -> job.plan().number() >= ordered && job.plan().finished());
+        });
+        if (!sending) {
+            startLoad();
+        }
     }
 
     private void startLoad() {
-        senders.start();
+        sending = true;
+        senders.startSending();
         readers.start();
         new TwinChecker(world.timeline(), cluster, ownership).start();
         sendReadings();
@@ -123,21 +188,96 @@ public final class FleetSimulation {
     /** The senders' own bursts would leave most of a large fleet idle. */
     private void sendReadings() {
         if (sending) {
-            senders.touchEveryKey();
+            sendRound();
             world.timeline().after(READING_INTERVAL_NANOS, this::sendReadings);
         }
     }
 
-    private void rescale(int workers) {
+    private void sendRound() {
+        senders.touchEveryKey();
+        waits.onRound(oracle);
+    }
+
+    private void beginMove(int workers) {
+        long before = plan;
+        size = workers;
+        operator.client().command(new Command.Rescale(workers), _ -> {});
+        if (!world.timeline().runUntil(() -> plan > before, 10 * SECONDS)) {
+            throw new Violation("P5", "the rescale to " + workers + " was not planned");
+        }
+    }
+
+    private void loseZone(String name, Runnable first) {
+        int machines = scenario.workers() + scenario.spares();
+        replenish(machines);
+        List<Machine> workers = cluster.workers();
+        List<Machine> lost = IntStream.range(0, workers.size())
+                .filter(index -> index % ZONES == 0)
+                .mapToObj(workers::get)
+                .toList();
+        Machine leader =
+                cluster.machineAt(operator.status().orElseThrow().controller()).orElseThrow();
+        stage(name, lost.size(), () -> {
+            first.run();
+            leader.losePower();
+            lost.forEach(Machine::losePower);
+            lost.forEach(Machine::retire);
+            world.timeline()
+                    .after(BROKER_FAILOVER_NANOS, cluster.kafka().broker(0).lose());
+            awaitResults();
+        });
+        stage("replace the zone", 0, () -> {
+            cluster.boot(leader);
+            cluster.ensureWorkers(machines);
+            awaitRest();
+        });
+    }
+
+    private void replenish(int machines) {
+        cluster.ensureWorkers(machines);
+        awaitStatus(
+                "all to join", job -> job.workers().size() == cluster.workers().size());
+    }
+
+    private void restart() {
+        cluster.machines().forEach(Machine::kill);
+        for (int broker = 0; broker < SimKafka.BROKERS; broker++) {
+            world.timeline().after(RESTART_NANOS, cluster.kafka().broker(broker).lose());
+        }
+        world.timeline().after(RESTART_NANOS, () -> cluster.machines().forEach(cluster::boot));
+        awaitResults();
+        awaitRest();
+    }
+
+    /** Sends every key an event now, whose wait is then the whole outage. */
+    private void awaitResults() {
+        long nanos = world.timeline().now();
+        sendRound();
+        progress.await("results", () -> Optional.of("some are missing").filter(_ -> !waits.areAnsweredUpTo(nanos)));
+    }
+
+    private void awaitRest() {
+        awaitStatus(
+                "the fleet to have its size again",
+                job -> job.plan().number() == plan
+                        && job.plan().finished()
+                        && job.workers().size() == cluster.workers().size()
+                        && job.workers().stream()
+                                        .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
+                                        .count()
+                                == size);
+    }
+
+    /** Returns the number of the plan. */
+    private long order(int workers) {
+        size = workers;
         List<Result<Verdict>> verdicts = new ArrayList<>();
         operator.client().command(new Command.Rescale(workers), verdicts::add);
         world.timeline().runUntil(() -> !verdicts.isEmpty(), 10 * SECONDS);
         if (!(verdicts.getFirst() instanceof Result.Ok<Verdict>(Verdict.Planned planned))) {
             throw new Violation("P5", "the rescale to " + workers + " was answered with " + verdicts.getFirst());
         }
-        awaitStatus(
-                "the rescale to " + workers,
-                job -> job.plan().number() >= planned.plan() && job.plan().finished());
+        return planned.plan();
     }
 
     private void lose(int count) {
@@ -170,12 +310,6 @@ public final class FleetSimulation {
         awaitStatus(
                 "the stalled to be back",
                 job -> job.workers().size() == workers.size() && job.plan().finished());
-    }
-
-    private void requireAtMostFenced(int most) {
-        if (ownership.failovers() > most) {
-            throw new Violation("P5", ownership.failovers() + " terms have been fenced, where " + most + " would do");
-        }
     }
 
     private void awaitStatus(String goal, Predicate<JobStatus> reached) {

@@ -3,19 +3,17 @@ package dev.tidewater.verify.sim.fleet;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.verify.sim.cluster.Machine;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 
-/** Counts what each machine asks of the network and of Kafka. */
+/** Counts what each machine asks of the network, Kafka and the store, and the controllers' processor time. */
 final class TrafficCounter {
     /** One machine's counts since they were last taken. */
     static final class Count {
@@ -24,6 +22,11 @@ final class TrafficCounter {
         long kafkaCalls;
         long appends;
         long appendedBytes;
+        long outputBatches;
+        long outputBytes;
+        long storeCalls;
+        long processorNanos;
+        long longestStepNanos;
         final Set<Address> peers = new HashSet<>();
         final Set<Address> askedForReads = new HashSet<>();
     }
@@ -33,18 +36,44 @@ final class TrafficCounter {
     private final Set<OpenRead> openReads = new HashSet<>();
     private Map<Machine, Count> counts = new HashMap<>();
 
+    private final boolean charged;
+
+    /** @param charged whether a controller's steps take simulated time */
+    TrafficCounter(boolean charged) {
+        this.charged = charged;
+    }
+
     Ports watch(Machine machine, Ports ports) {
-        Log log = spy(Log.class, ports.log(), arguments -> {
+        Ports counted = count(machine, ports);
+        return machine.workerId() != null
+                ? counted
+                : new ControllerThread(machine.loop(), charged, nanos -> onStep(countOf(machine), nanos))
+                        .around(counted);
+    }
+
+    private static void onStep(Count count, long nanos) {
+        count.processorNanos += nanos;
+        count.longestStepNanos = Math.max(count.longestStepNanos, nanos);
+    }
+
+    private Ports count(Machine machine, Ports ports) {
+        Log log = Spy.on(Log.class, ports.log(), (call, arguments) -> {
             Count count = countOf(machine);
             count.kafkaCalls++;
-            if (arguments.length > 1 && arguments[1] instanceof byte[] record) {
+            if (call.equals("append") && arguments[1] instanceof byte[] record) {
                 count.appends++;
                 count.appendedBytes += record.length;
+            } else if (call.equals("publish") && arguments[4] instanceof byte[] records) {
+                count.outputBatches++;
+                count.outputBytes += records.length;
             }
         });
-        Network network = spy(Network.class, ports.network(), arguments -> {
+        ObjectStore store = Spy.on(ObjectStore.class, ports.store(), (_, _) -> countOf(machine).storeCalls++);
+        Network network = Spy.on(Network.class, ports.network(), (_, arguments) -> {
             Count count = countOf(machine);
-            if (arguments[0] instanceof Address peer && !isOfARead(peer, arguments, count)) {
+            if (machine.workerId() != null
+                    && arguments[0] instanceof Address peer
+                    && !isOfARead(peer, arguments, count)) {
                 count.peers.add(peer);
             }
             if (arguments[arguments.length - 1] instanceof byte[] message) {
@@ -52,7 +81,7 @@ final class TrafficCounter {
                 count.messageBytes += message.length;
             }
         });
-        return ports.withLog(log).withNetwork(network);
+        return ports.withLog(log).withNetwork(network).withStore(store);
     }
 
     /** Returns the counts, and starts them again. */
@@ -84,20 +113,5 @@ final class TrafficCounter {
 
     private Count countOf(Machine machine) {
         return counts.computeIfAbsent(machine, _ -> new Count());
-    }
-
-    /** Shows the observer the arguments of each call that has any. */
-    private static <T> T spy(Class<T> port, T real, Consumer<Object[]> observer) {
-        return port.cast(Proxy.newProxyInstance(
-                port.getClassLoader(), new Class<?>[] {port}, (_, method, arguments) -> {
-                    if (arguments != null) {
-                        observer.accept(arguments);
-                    }
-                    try {
-                        return method.invoke(real, arguments);
-                    } catch (InvocationTargetException e) {
-                        throw e.getCause();
-                    }
-                }));
     }
 }

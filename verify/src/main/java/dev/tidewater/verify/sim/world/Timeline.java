@@ -25,6 +25,7 @@ public final class Timeline {
     }
 
     private final PriorityQueue<Step> queue = new PriorityQueue<>();
+    private long stepLimit = STEP_LIMIT;
     private long now;
     private long steps;
     private long fingerprint;
@@ -39,10 +40,15 @@ public final class Timeline {
     }
 
     public void after(long delay, Runnable action) {
-        if (++steps > STEP_LIMIT) {
-            throw new Violation("P5", "the run took " + STEP_LIMIT + " steps, so something spins: " + speaker);
+        if (++steps > stepLimit) {
+            throw new Violation("P5", "the run took " + stepLimit + " steps, so something spins: " + speaker);
         }
         queue.add(new Step(now + delay, steps, action));
+    }
+
+    /** For a run of far more machines than usual. */
+    public void multiplyStepLimit(int factor) {
+        stepLimit *= factor;
     }
 
     public void runFor(long duration) {

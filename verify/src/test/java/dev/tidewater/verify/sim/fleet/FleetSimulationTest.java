@@ -18,8 +18,8 @@ class FleetSimulationTest {
     @BeforeAll
     static void bothKeepEveryPromiseAndFenceNoHealthyWorker() {
         Trace.silence();
-        new FleetSimulation(SMALL, 1, small::add).run();
-        new FleetSimulation(TIMES * SMALL, 1, large::add).run();
+        new FleetSimulation(SMALL, 1, false, small::add).run(FleetStep.ALL);
+        new FleetSimulation(TIMES * SMALL, 1, false, large::add).run(FleetStep.ALL);
     }
 
     @Test

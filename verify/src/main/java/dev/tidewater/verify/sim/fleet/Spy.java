@@ -1,0 +1,25 @@
+package dev.tidewater.verify.sim.fleet;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.function.BiConsumer;
+
+/** Stands in front of a port, whatever calls that has. */
+final class Spy {
+    private Spy() {}
+
+    /** @param observer is shown the name and arguments of each call that has any, and may replace the arguments */
+    static <T> T on(Class<T> port, T real, BiConsumer<String, Object[]> observer) {
+        return port.cast(Proxy.newProxyInstance(
+                port.getClassLoader(), new Class<?>[] {port}, (_, method, arguments) -> {
+                    if (arguments != null) {
+                        observer.accept(method.getName(), arguments);
+                    }
+                    try {
+                        return method.invoke(real, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
+    }
+}
