@@ -129,6 +129,7 @@
 - [The check of twins](decisions/the-check-of-twins.md)
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
+- [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
 - [Timers in processing time take their place among the events](decisions/timers-after-their-input.md)
