@@ -110,7 +110,9 @@ final class GarbageCollector {
             trimJournals(roots);
             Preloads.releaseLoaded(context, roots);
             List<Checkpoint> readers = new ArrayList<>(roots);
-            state.fallbacks().forEach(readers::remove);
+            // The fallbacks come last.
+            readers.subList(readers.size() - state.fallbacks().size(), readers.size())
+                    .clear();
             stages.trimIfDue(state.layout(), readers, state.fallbacks(), floors.lowestOf(publishingTerms()));
             state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
         });

@@ -416,7 +416,6 @@ final class Leader implements RpcEndpoint.Handler {
     }
 
     private void end(Member member, Collection<Checkpoint> closings, long fenceOffset) {
-        boolean heldNothing = state.isDismissed(state.member(member.term()));
         for (Checkpoint closing : closings) {
             if (close(closing)) {
                 LOG.info(
@@ -430,10 +429,7 @@ final class Leader implements RpcEndpoint.Handler {
         decisions.decide(new ControlEvent.TermEnded(member.term(), fenceOffset));
         heartbeats.forget(member.term());
         LOG.info("Term {} of {} has ended", member.term(), member.id());
-        // A shrink ends hundreds of terms that leave nothing to see to, and each pass walks the whole fleet.
-        if (!heldNothing) {
-            reconcile();
-        }
+        state.epochStatesOf(member.term()).toList().forEach(this::reconcile);
     }
 
     /** Returns whether it was open. */
@@ -448,19 +444,17 @@ final class Leader implements RpcEndpoint.Handler {
 
     private void tick() {
         parts.tick();
-        reconcile();
+        List.copyOf(state.epochStates()).forEach(this::reconcile);
+        planning.tick();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }
 
-    private void reconcile() {
-        for (EpochState epochState : List.copyOf(state.epochStates())) {
-            if (!epochState.isClosed() && state.hasEnded(epochState.owner())) {
-                closeNeverBegun(epochState);
-            } else if (epochState.isClosed() && !state.isBuiltOn(epochState) && !isUsefulSource(epochState)) {
-                decisions.decide(new ControlEvent.Retired(epochState.epoch()));
-            }
+    private void reconcile(EpochState epochState) {
+        if (!epochState.isClosed() && state.hasEnded(epochState.owner())) {
+            closeNeverBegun(epochState);
+        } else if (epochState.isClosed() && !state.isBuiltOn(epochState) && !isUsefulSource(epochState)) {
+            decisions.decide(new ControlEvent.Retired(epochState.epoch()));
         }
-        planning.tick();
     }
 
     /** Its term's journal never mentioned it, so it ends where it would have begun. */

@@ -9,7 +9,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -28,6 +27,10 @@ public record PartitionSet(
 
     /** @param words as in {@link BitSet#toLongArray} */
     public record OfTopic(@Field(1) String name, @Field(2) List<Long> words) {
+        private BitSet bits() {
+            return BitSet.valueOf(words.stream().mapToLong(Long::longValue).toArray());
+        }
+
         private boolean has(int index) {
             int word = index / Long.SIZE;
             return word < words.size() && (words.get(word) & (1L << index)) != 0;
@@ -38,9 +41,25 @@ public record PartitionSet(
         Map<String, BitSet> indexes = new TreeMap<>();
         partitions.forEach(partition ->
                 indexes.computeIfAbsent(partition.topic(), _ -> new BitSet()).set(partition.index()));
+        return of(indexes);
+    }
+
+    /** Every partition of a topic. */
+    public static PartitionSet ofWhole(String topic, int partitions) {
+        BitSet all = new BitSet();
+        all.set(0, partitions);
+        return of(Map.of(topic, all));
+    }
+
+    /** @param indexes in the order of the topics' names */
+    private static PartitionSet of(Map<String, BitSet> indexes) {
         List<OfTopic> topics = new ArrayList<>();
-        indexes.forEach((name, bits) -> topics.add(
-                new OfTopic(name, LongStream.of(bits.toLongArray()).boxed().toList())));
+        indexes.forEach((name, bits) -> {
+            if (!bits.isEmpty()) {
+                topics.add(new OfTopic(
+                        name, LongStream.of(bits.toLongArray()).boxed().toList()));
+            }
+        });
         return new PartitionSet(false, List.copyOf(topics));
     }
 
@@ -62,14 +81,19 @@ public record PartitionSet(
     }
 
     public PartitionSet union(PartitionSet other) {
-        return isAll || other.isAll ? ALL : of(Stream.concat(listed(), other.listed()));
+        if (isAll || other.isAll) {
+            return ALL;
+        }
+        Map<String, BitSet> indexes = new TreeMap<>();
+        Stream.concat(topics.stream(), other.topics.stream())
+                .forEach(topic ->
+                        indexes.computeIfAbsent(topic.name(), _ -> new BitSet()).or(topic.bits()));
+        return of(indexes);
     }
 
     private Stream<Partition> listed() {
         return topics.stream()
-                .flatMap(topic -> IntStream.range(0, topic.words().size() * Long.SIZE)
-                        .filter(topic::has)
-                        .mapToObj(index -> new Partition(topic.name(), index)));
+                .flatMap(topic -> topic.bits().stream().mapToObj(index -> new Partition(topic.name(), index)));
     }
 
     @Override

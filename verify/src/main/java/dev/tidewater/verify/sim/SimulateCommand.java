@@ -82,7 +82,7 @@ public final class SimulateCommand implements Callable<Integer> {
             paramLabel = "STEP",
             split = ",",
             description =
-                    "With --fleet: some of ${COMPLETION-CANDIDATES}, beginning with one of the first two (default: each of them).")
+                    "With --fleet: some of ${COMPLETION-CANDIDATES}, beginning with one of the first two (default: all but SCATTER).")
     private @Nullable List<FleetStep> steps;
 
     // Shows a leader that falls behind its fleet, and is deposed for it. Off by default, since such a run does not
@@ -127,7 +127,7 @@ public final class SimulateCommand implements Callable<Integer> {
         out.println(FleetStage.HEADER);
         try {
             new FleetSimulation(peak, seed != null ? seed : from, charge, stage -> out.println(stage.row()))
-                    .run(steps != null ? steps : FleetStep.ALL);
+                    .run(steps != null ? steps : FleetStep.DEFAULT);
         } catch (Violation e) {
             out.println("FAILED: " + e.getMessage());
             return false;

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.log;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.AppliedRemedy;
@@ -18,7 +19,9 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.schema.CodecExample;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,6 +44,11 @@ public final class ControlState {
 
     // Terms and epochs begin in the order of their numbers, so these two are sorted.
     private final Map<Term, Member> members = new LinkedHashMap<>();
+    private final MemberIndex<String> byId = new MemberIndex<>(Member::id);
+    private final MemberIndex<Address> byAddress = new MemberIndex<>(Member::address);
+    private final MemberIndex<String> byBuild =
+            new MemberIndex<>(member -> member.code().build());
+    private final BitSet journalsOfMembers = new BitSet();
     private final LastRanges lastRanges = new LastRanges();
     private final Map<Epoch, EpochState> epochStates = new LinkedHashMap<>();
     private final Map<Epoch, Checkpoint> fallbacks = new LinkedHashMap<>();
@@ -328,6 +336,15 @@ public final class ControlState {
         return schemas.oldestOfEach().map(this::member);
     }
 
+    /** The codecs' examples that members of the present graph have, each list once. */
+    public Stream<List<CodecExample>> examplesOfMembers() {
+        return schemas.oldestWithEachExamples().map(term -> member(term).code().examples());
+    }
+
+    public boolean hasMemberWithBuild(String build) {
+        return !byBuild.with(build).isEmpty();
+    }
+
     /** The latest, oldest first. */
     public List<LoggedSavepoint> savings() {
         return savings;
@@ -376,6 +393,21 @@ public final class ControlState {
 
     public Optional<Member> findMember(Term term) {
         return Optional.ofNullable(members.get(term));
+    }
+
+    /** Oldest first. */
+    public Stream<Member> membersCalled(String id) {
+        return byId.with(id).stream().map(this::member);
+    }
+
+    /** Oldest first. */
+    public Stream<Member> membersAt(Address address) {
+        return byAddress.with(address).stream().map(this::member);
+    }
+
+    /** A set of the caller's own. */
+    public BitSet journalsOfMembers() {
+        return (BitSet) journalsOfMembers.clone();
     }
 
     public Member member(Term term) {
@@ -517,6 +549,8 @@ public final class ControlState {
 
     private void add(Member member) {
         members.put(member.term(), member);
+        Stream.of(byId, byAddress, byBuild).forEach(index -> index.add(member));
+        journalsOfMembers.set(member.admission().journal());
         if (!isOfFormerGraph(member.term())) {
             schemas.add(member);
         }
@@ -524,6 +558,8 @@ public final class ControlState {
 
     private void remove(Member member) {
         members.remove(member.term());
+        Stream.of(byId, byAddress, byBuild).forEach(index -> index.remove(member));
+        journalsOfMembers.clear(member.admission().journal());
         schemas.remove(member);
     }
 

@@ -27,6 +27,7 @@ public final class Knocks {
     private final Ports ports;
     private final Duration timeout;
     private final Map<Address, Door> doors = new HashMap<>();
+    private final Recent<Address> knocked = new Recent<>();
 
     public Knocks(Ports ports, Settings settings) {
         this.ports = ports;
@@ -52,8 +53,8 @@ public final class Knocks {
     }
 
     private Door knock(Address node, long now) {
-        doors.values()
-                .removeIf(door -> !door.knocking && now - door.knockedNanos > TIMEOUTS_REMEMBERED * timeout.toNanos());
+        knocked.forgetBefore(now - TIMEOUTS_REMEMBERED * timeout.toNanos(), doors::remove);
+        knocked.note(node, now);
         Door door = doors.computeIfAbsent(node, _ -> new Door());
         door.knocking = true;
         door.knockedNanos = now;

@@ -31,10 +31,10 @@ public final class OutputScopes {
 
     /** All partitions, for a term that has ended or that began before the job had scopes. */
     public PartitionSet of(Term term, JobTopology layout) {
-        Stream<Partition> shared = layout.outputs().stream()
+        return layout.outputs().stream()
                 .filter(output -> isScattered(output.name(), layout))
-                .flatMap(output -> everyNth(output, 0, 1));
-        return scopes.getOrDefault(term, PartitionSet.ALL).union(PartitionSet.of(shared));
+                .map(output -> PartitionSet.ofWhole(output.name(), output.partitions()))
+                .reduce(scopes.getOrDefault(term, PartitionSet.ALL), PartitionSet::union);
     }
 
     public boolean allows(Term term, Partition partition, JobTopology layout) {

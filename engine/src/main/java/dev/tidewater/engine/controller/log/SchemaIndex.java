@@ -1,33 +1,35 @@
 package dev.tidewater.engine.controller.log;
 
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.storage.schema.CodecExample;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The open terms by their schema. Comparing schemas is slow, and a fleet of any size has only one or two. */
 final class SchemaIndex {
-    private final Map<JobSchema, TreeSet<Term>> bySchema = new HashMap<>();
+    private final MemberIndex<JobSchema> bySchema =
+            new MemberIndex<>(member -> member.code().schema());
+    private final MemberIndex<List<CodecExample>> byExamples =
+            new MemberIndex<>(member -> member.code().examples());
     private final Set<Term> outdated = new HashSet<>();
     private List<JobSchema> writers = List.of();
 
     void add(Member member) {
         JobSchema schema = member.code().schema();
-        bySchema.computeIfAbsent(schema, _ -> new TreeSet<>()).add(member.term());
+        bySchema.add(member);
+        byExamples.add(member);
         if (!canRead(schema)) {
             outdated.add(member.term());
         }
     }
 
     void remove(Member member) {
-        bySchema.computeIfPresent(
-                member.code().schema(), (_, terms) -> terms.remove(member.term()) && terms.isEmpty() ? null : terms);
+        bySchema.remove(member);
+        byExamples.remove(member);
         outdated.remove(member.term());
     }
 
@@ -48,7 +50,12 @@ final class SchemaIndex {
 
     /** Oldest first. */
     Stream<Term> oldestOfEach() {
-        return bySchema.values().stream().map(TreeSet::first).sorted();
+        return bySchema.oldestOfEach();
+    }
+
+    /** Oldest first. */
+    Stream<Term> oldestWithEachExamples() {
+        return byExamples.oldestOfEach();
     }
 
     private boolean canRead(JobSchema reader) {

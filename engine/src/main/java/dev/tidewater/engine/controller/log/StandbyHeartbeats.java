@@ -45,7 +45,8 @@ public final class StandbyHeartbeats {
                 && state.findMember(beat.term())
                         .filter(member -> member.admission().nonce() == beat.nonce())
                         .isPresent()
-                && byTerm.put(beat.term(), new Heard(loop.nanos(), beat.report().ranges())) == null) {
+                && byTerm.put(beat.term(), new Heard(loop.nanos(), beat.report().ranges())) == null
+                && byTerm.size() > 2 * state.members().size()) {
             byTerm.keySet().removeIf(term -> state.findMember(term).isEmpty());
         }
     }

@@ -1,9 +1,11 @@
 package dev.tidewater.engine.controller.membership;
 
 import dev.tidewater.engine.controller.log.ControlEvent;
+import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.log.Obstacle;
+import dev.tidewater.engine.controller.log.Recent;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Log;
@@ -20,7 +22,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -50,7 +51,7 @@ public final class Admissions {
     private final Map<String, Integer> underWay = new HashMap<>();
 
     /** When each worker whose id is in use last asked. */
-    private final Map<String, Long> waiting = new TreeMap<>();
+    private final Recent<String> waiting = new Recent<>();
 
     private int journals;
     private boolean growing;
@@ -70,9 +71,7 @@ public final class Admissions {
     /** Returns the worker's term if it has one already, since it has evidently not heard. */
     public Optional<Term> consider(Message.Join join) {
         String id = join.info().id();
-        Optional<Member> holder = context.state().members().stream()
-                .filter(member -> member.id().equals(id))
-                .findFirst();
+        Optional<Member> holder = context.state().membersCalled(id).findFirst();
         if (holder.isPresent() && holder.get().admission().nonce() == join.nonce()) {
             return Optional.of(holder.get().term());
         }
@@ -85,19 +84,22 @@ public final class Admissions {
             return Optional.empty();
         }
         if (holder.isPresent()) {
-            waiting.put(id, context.nanos());
+            waiting.note(id, context.nanos());
         } else if (!underWay.containsKey(id) && underWay.size() < MAX_UNDER_WAY) {
-            waiting.remove(id);
+            waiting.forget(id);
             admit(join, freeJournal());
         }
         return Optional.empty();
     }
 
-    /** Whether a join asks for a new term in place of that one, under its id or at its address. */
-    static boolean wouldReplace(Message.Join join, Admission earlier) {
-        boolean isItsWorker = join.info().id().equals(earlier.info().id())
-                || join.info().address().equals(earlier.info().address());
-        return isItsWorker && join.nonce() != earlier.nonce();
+    /** The terms in whose place a join asks for a new one, under their id or at their address. */
+    static Stream<Term> replacedBy(Message.Join join, ControlState state) {
+        return Stream.concat(
+                        state.membersCalled(join.info().id()),
+                        state.membersAt(join.info().address()))
+                .filter(member -> member.admission().nonce() != join.nonce())
+                .map(Member::term)
+                .distinct();
     }
 
     /** Whether a worker is there to take over from the term that has its id. */
@@ -106,8 +108,8 @@ public final class Admissions {
     }
 
     public Set<String> waitingIds() {
-        waiting.values().removeIf(askedNanos -> context.nanos() - askedNanos > context.failureTimeoutNanos());
-        return waiting.keySet();
+        waiting.forgetBefore(context.nanos() - context.failureTimeoutNanos(), _ -> {});
+        return waiting.keys();
     }
 
     public List<Problem> problems() {
@@ -164,8 +166,7 @@ public final class Admissions {
     }
 
     private BitSet takenJournals() {
-        BitSet taken = new BitSet();
-        context.state().members().forEach(member -> taken.set(member.admission().journal()));
+        BitSet taken = context.state().journalsOfMembers();
         context.state()
                 .outputs()
                 .unfinished()

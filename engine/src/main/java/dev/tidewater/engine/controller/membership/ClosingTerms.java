@@ -72,11 +72,15 @@ public final class ClosingTerms {
     }
 
     public void onJoin(Message.Join join) {
-        closers.values().forEach(closer -> closer.onJoin(join));
+        closersOf(Admissions.replacedBy(join, context.state())).forEach(closer -> closer.onJoin(join));
     }
 
     public void onDisconnect(Address peer) {
-        closers.values().forEach(closer -> closer.onDisconnect(peer));
+        closersOf(context.state().membersAt(peer).map(Member::term)).forEach(closer -> closer.onDisconnect(peer));
+    }
+
+    private List<TermCloser> closersOf(Stream<Term> terms) {
+        return terms.flatMap(term -> Stream.ofNullable(closers.get(term))).toList();
     }
 
     /** For a term that has ended. Returns whether it was being closed. */

@@ -226,10 +226,8 @@ final class CompatibilityGate {
 
     /** A spare's examples count too, since it may be put to work at any time. */
     private List<CodecExample> examplesFor(Code code) {
-        List<CodecExample> ofMembers = state.members().stream()
-                .filter(member -> !isForNextGraph && !state.isOfFormerGraph(member.term()))
-                .map(member -> member.code().examples())
-                .distinct()
+        List<CodecExample> ofMembers = state.examplesOfMembers()
+                .filter(_ -> !isForNextGraph)
                 .flatMap(List::stream)
                 .toList();
         return historyFor(code).ofCodecs().withExamples(ofMembers).toBeDecodedBy(code);
@@ -269,9 +267,7 @@ final class CompatibilityGate {
     private boolean needsATrial(Message.Join join) {
         return !join.tried()
                 && !state.provenance().isLatest(join.code())
-                && state.members().stream()
-                        .noneMatch(member ->
-                                member.code().build().equals(join.code().build()));
+                && !state.hasMemberWithBuild(join.code().build());
     }
 
     private boolean hasBeenTried(Message.Join join) {

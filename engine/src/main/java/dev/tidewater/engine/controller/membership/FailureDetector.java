@@ -73,19 +73,14 @@ public final class FailureDetector {
 
     /** A join can be late, so it ends no term by itself. The term must still fall silent. */
     public void onJoin(Message.Join join) {
-        for (Member member : context.state().members()) {
-            if (Admissions.wouldReplace(join, member.admission())) {
-                heartbeats.of(member.term()).abandoned = true;
-            }
-        }
+        Admissions.replacedBy(join, context.state()).forEach(term -> heartbeats.of(term).abandoned = true);
         slowWorkers.onJoin(join);
     }
 
     /** One closed connection may be chance. A second, or a refusal to open another, is a process that has gone. */
     public void onDisconnect(Address peer) {
-        for (Member member : context.state().members()) {
-            if (member.address().equals(peer)
-                    && context.nanos() < heartbeats.of(member.term()).countsDisconnectsUntilNanos) {
+        for (Member member : context.state().membersAt(peer).toList()) {
+            if (context.nanos() < heartbeats.of(member.term()).countsDisconnectsUntilNanos) {
                 HeartbeatTracker.Presence presence = heartbeats.of(member.term());
                 long graceNanos = ++presence.disconnects > 1 ? 0 : presence.timeoutNanos / 3;
                 presence.deadlineNanos = Math.min(presence.deadlineNanos, context.nanos() + graceNanos);

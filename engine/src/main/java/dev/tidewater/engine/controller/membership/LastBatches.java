@@ -55,10 +55,9 @@ final class LastBatches {
         return wait;
     }
 
+    /** The join asks for a new term in place of this one. */
     void onJoin(Message.Join join) {
-        if (Admissions.wouldReplace(join, admission)) {
-            endIn(join.rejoins() ? AFTER_GIVING_UP_NANOS : 0);
-        }
+        endIn(join.rejoins() ? AFTER_GIVING_UP_NANOS : 0);
     }
 
     /** One closed connection may be chance. Another, of the one that replaced it, is a process that has gone. */

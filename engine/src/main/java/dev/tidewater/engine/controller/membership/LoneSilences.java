@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.membership;
 
+import dev.tidewater.engine.controller.log.Recent;
 import dev.tidewater.engine.protocol.Message;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ final class LoneSilences {
     private static final long FORGOTTEN_AFTER_NANOS = Duration.ofHours(1).toNanos();
 
     private final long outageNanos;
-    private final Map<String, Long> fencedNanos = new HashMap<>();
+    private final Recent<String> fenced = new Recent<>();
     private final Map<String, FailoverCost> suspects = new HashMap<>();
 
     LoneSilences(long timeoutNanos) {
@@ -26,16 +27,17 @@ final class LoneSilences {
 
     /** @param mostCompany how many other workers may just have been fenced, for this one still to be blamed */
     void onFence(String id, FailoverCost cost, long mostCompany, long nowNanos) {
-        fencedNanos.remove(id);
-        fencedNanos.values().removeIf(nanos -> nowNanos - nanos > FORGOTTEN_AFTER_NANOS);
-        suspects.keySet().retainAll(fencedNanos.keySet());
-        long company = fencedNanos.values().stream()
-                .filter(nanos -> nowNanos - nanos < outageNanos)
+        fenced.forget(id);
+        suspects.remove(id);
+        fenced.forgetBefore(nowNanos - FORGOTTEN_AFTER_NANOS, suspects::remove);
+        long company = fenced.latestFirst().stream()
+                .takeWhile(nanos -> nowNanos - nanos < outageNanos)
+                .limit(Math.max(0, mostCompany) + 1)
                 .count();
         if (company <= mostCompany) {
             suspects.put(id, cost);
         }
-        fencedNanos.put(id, nowNanos);
+        fenced.note(id, nowNanos);
     }
 
     /** What its failover cost, if this is the first word from a worker that had stalled alone. */

@@ -2,9 +2,7 @@ package dev.tidewater.engine.controller.membership;
 
 import dev.tidewater.engine.port.RoundTrip;
 import dev.tidewater.engine.protocol.Checkup;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Finds what a worker's checkup shows to be slow, both in itself and beside the other workers'. */
@@ -30,12 +28,12 @@ final class PeerComparison {
     }
 
     /** @param linksWellNanos when it last found no broker slow */
-    Optional<Ailment> ailmentOf(Checkup own, boolean moving, long linksWellNanos, List<Checkup> peers) {
-        if (lacksProcessor(own, moving) && standsOut(own, peers, Checkup::stolenPercent)) {
+    Optional<Ailment> ailmentOf(Checkup own, boolean moving, long linksWellNanos, Peers.Usual peers) {
+        if (lacksProcessor(own, moving) && own.stolenPercent() >= TIMES_THE_PEERS * peers.stolenPercent()) {
             return Optional.of(
                     new Ailment(Ailment.Part.PROCESSOR, "its machine denies it the processor most of the time"));
         }
-        if (hasSlowDisk(own, moving) && standsOut(own, peers, Checkup::diskMillis)) {
+        if (hasSlowDisk(own, moving) && own.diskMillis() >= TIMES_THE_PEERS * peers.diskMillis()) {
             return Optional.of(new Ailment(Ailment.Part.DISK, "its disk answers late or not at all"));
         }
         return slowTrips(own, moving)
@@ -45,20 +43,6 @@ final class PeerComparison {
                 .findFirst()
                 .map(trip -> new Ailment(
                         Ailment.Part.NETWORK, "it reaches the broker at " + trip.broker() + " late or not at all"));
-    }
-
-    /** Of two in the middle it takes the higher, which favours the accused. */
-    static <T> long median(List<T> all, ToLongFunction<T> figure) {
-        return all.stream()
-                .mapToLong(figure)
-                .sorted()
-                .skip(all.size() / 2)
-                .findFirst()
-                .orElse(0);
-    }
-
-    private static boolean standsOut(Checkup own, List<Checkup> peers, ToLongFunction<Checkup> figure) {
-        return figure.applyAsLong(own) >= TIMES_THE_PEERS * median(peers, figure);
     }
 
     private static boolean lacksProcessor(Checkup own, boolean moving) {

@@ -34,6 +34,7 @@ final class SilenceRule {
     /** When this leader last heard fewer than half the workers. */
     private long deafNanos = Long.MIN_VALUE;
 
+    private boolean isAnyFit;
     private boolean hearsHalf;
     private long quiet;
     private long tickedNanos = Long.MIN_VALUE;
@@ -51,6 +52,7 @@ final class SilenceRule {
 
     void tick(List<Member> alive, long now) {
         grace.tick(now);
+        isAnyFit = heartbeats.isAnyFit();
         long lively = alive.stream()
                 .map(member -> heartbeats.of(member.term()))
                 .filter(presence -> now - presence.heardNanos < presence.timeoutNanos / 3)
@@ -95,7 +97,7 @@ final class SilenceRule {
     private long patienceWithAPause(Member member) {
         long timeoutNanos = context.failureTimeoutNanos();
         if (!storeAnswers.getAsBoolean()) {
-            return timeoutNanos * (heartbeats.isAnyFit() ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE);
+            return timeoutNanos * (isAnyFit ? TIMEOUTS_TO_CONFIRM_AN_OUTAGE : TIMEOUTS_IN_AN_OUTAGE);
         }
         if (heartbeats.of(member.term()).starting) {
             return TIMEOUTS_TO_START * timeoutNanos;

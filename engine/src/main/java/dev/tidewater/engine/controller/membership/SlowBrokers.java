@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.RoundTrip;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,20 +39,20 @@ final class SlowBrokers {
     private record Link(String machine, String broker) {}
 
     private final LeaderContext context;
-    private final Supplier<List<Checkup>> checkups;
+    private final Supplier<Collection<Checkup>> checkups;
     private final Map<String, Blame> blamed = new TreeMap<>();
     private final Map<Link, Long> slowLinkNanos = new HashMap<>();
     private final Map<String, Long> stalledNanos = new HashMap<>();
     private Map<String, Long> ownMillis = Map.of();
 
     /** @param checkups gives the latest of each worker */
-    SlowBrokers(LeaderContext context, Supplier<List<Checkup>> checkups) {
+    SlowBrokers(LeaderContext context, Supplier<Collection<Checkup>> checkups) {
         this.context = context;
         this.checkups = checkups;
     }
 
     void start() {
-        List<Checkup> all = checkups.get();
+        Collection<Checkup> all = checkups.get();
         Map<String, Long> complaints = all.stream()
                 .flatMap(checkup -> checkup.slowBrokers().stream())
                 .collect(Collectors.groupingBy(RoundTrip::broker, Collectors.counting()));

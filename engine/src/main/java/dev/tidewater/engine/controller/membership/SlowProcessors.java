@@ -113,6 +113,11 @@ final class SlowProcessors {
 
     /** The accused is among them, so of two in the middle it takes the lower. */
     private static <T> long usual(List<T> all, ToLongFunction<T> figure) {
-        return -PeerComparison.median(all, each -> -figure.applyAsLong(each));
+        return all.stream()
+                .mapToLong(figure)
+                .sorted()
+                .skip(Math.max(0, all.size() - 1) / 2)
+                .findFirst()
+                .orElse(0);
     }
 }

@@ -5,6 +5,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.Demand;
@@ -16,13 +17,16 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +66,12 @@ final class SlowWorkers {
     private final Probation probation;
     private final LoneSilences silences;
     private final ReplacementBudget budget;
+
+    /** Each is gathered at most once a tick. */
+    private @Nullable Peers activePeers;
+
+    private @Nullable Peers allPeers;
+
     private long nextLookNanos = Long.MIN_VALUE;
 
     /** @param storeIsSound whether the store could give a new owner all its state */
@@ -75,7 +85,7 @@ final class SlowWorkers {
         this.heartbeats = heartbeats;
         this.storeIsSound = storeIsSound;
         this.fence = fence;
-        this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true));
+        this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true).values());
         this.comparison = new PeerComparison(brokers);
         this.probation = new Probation(context.failureTimeoutNanos());
         this.silences = new LoneSilences(context.failureTimeoutNanos());
@@ -87,6 +97,8 @@ final class SlowWorkers {
     }
 
     void tick(long nowNanos) {
+        activePeers = null;
+        allPeers = null;
         budget.tick(this::isWell, nowNanos);
         if (nowNanos >= nextLookNanos) {
             nextLookNanos = nowNanos + BETWEEN_LOOKS_NANOS;
@@ -135,7 +147,7 @@ final class SlowWorkers {
                 checkupOf(member)
                         .filter(this::isWorthNaming)
                         .flatMap(checkup -> heartbeats.of(member.term()).strikes == STRIKES_THAT_LAST
-                                ? ailmentOf(member, checkup, List.of())
+                                ? ailmentOf(member, checkup, Peers.Usual.OF_NOBODY)
                                 : processors.ailmentOf(member.term()))
                         .ifPresent(ailment -> problems.add(WorkerProblem.WORKER_SLOW.of(
                                 id, id + " is slow, since " + ailment.words() + "; mend or replace its machine")));
@@ -156,8 +168,8 @@ final class SlowWorkers {
             presence.harm = 0;
         }
         if (checkup.stolenPercent() >= Checkup.SLOW_STOLEN_PERCENT / TIMES_THE_PEERS_WORST) {
-            presence.peersStolenPercent = Math.max(
-                    presence.peersStolenPercent, PeerComparison.median(peersOf(member), Checkup::stolenPercent));
+            presence.peersStolenPercent =
+                    Math.max(presence.peersStolenPercent, peersOf(member).stolenPercent());
         } else if (checkup.waitMillis() < lateMillis() && presence.strikes == 0) {
             presence.peersStolenPercent = 0;
         }
@@ -194,7 +206,7 @@ final class SlowWorkers {
         }
     }
 
-    private Optional<Ailment> ailmentOf(Member member, Checkup checkup, List<Checkup> peers) {
+    private Optional<Ailment> ailmentOf(Member member, Checkup checkup, Peers.Usual peers) {
         return comparison.ailmentOf(checkup, isMoving(member), heartbeats.of(member.term()).linksWellNanos, peers);
     }
 
@@ -228,7 +240,7 @@ final class SlowWorkers {
     }
 
     private boolean isItsOwnTrouble(Member member, Ailment ailment) {
-        return PeerComparison.median(peersOf(member), Checkup::waitMillis) < lateMillis()
+        return peersOf(member).waitMillis() < lateMillis()
                 && !budget.cameWithItsRanges(member.id(), rangesOf(member), ailment.part());
     }
 
@@ -340,17 +352,27 @@ final class SlowWorkers {
     }
 
     /** Spares ask little of their machines, so they are the measure only where nobody else works. */
-    private List<Checkup> peersOf(Member member) {
-        Predicate<Member> isOther = other -> !other.term().equals(member.term());
-        List<Checkup> active = checkupsOf(isOther.and(other -> other.role() == Role.ACTIVE));
-        return active.isEmpty() ? checkupsOf(isOther) : active;
+    private Peers.Usual peersOf(Member member) {
+        if (activePeers == null) {
+            activePeers = new Peers(checkupsOf(other -> other.role() == Role.ACTIVE));
+        }
+        if (activePeers.hasAnyBesides(member.term())) {
+            return activePeers.besides(member.term());
+        }
+        if (allPeers == null) {
+            allPeers = new Peers(checkupsOf(_ -> true));
+        }
+        return allPeers.besides(member.term());
     }
 
-    private List<Checkup> checkupsOf(Predicate<Member> condition) {
-        return state.members().stream()
-                .filter(condition)
-                .flatMap(member -> checkupOf(member).stream())
-                .toList();
+    private Map<Term, Checkup> checkupsOf(Predicate<Member> condition) {
+        Map<Term, Checkup> checkups = new LinkedHashMap<>();
+        for (Member member : state.members()) {
+            if (condition.test(member)) {
+                checkupOf(member).ifPresent(checkup -> checkups.put(member.term(), checkup));
+            }
+        }
+        return checkups;
     }
 
     private Optional<Checkup> checkupOf(Member member) {

@@ -66,6 +66,7 @@ public final class OwnershipChecker {
     private final Coverage coverage;
     private final Consumer<Move> onMove;
     private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
+    private final Map<Integer, List<Tenure>> byPartition = new HashMap<>();
     private final Map<Term, WorkerInfo> workers = new HashMap<>();
     private final Set<Term> released = new HashSet<>();
     private final List<Term> failedOver = new ArrayList<>();
@@ -135,8 +136,18 @@ public final class OwnershipChecker {
 
     private void startFrom(Checkpoint start) {
         partitions = start.range().partition() + 1;
-        tenures.put(start.epoch(), new Tenure(start.range(), NOBODY, List.of()));
+        add(start.epoch(), new Tenure(start.range(), NOBODY, List.of()));
         close(start);
+    }
+
+    private void add(Epoch epoch, Tenure tenure) {
+        Tenure replaced = tenures.put(epoch, tenure);
+        if (replaced != null) {
+            Objects.requireNonNull(byPartition.get(replaced.range.partition())).remove(replaced);
+        }
+        byPartition
+                .computeIfAbsent(tenure.range.partition(), _ -> new ArrayList<>())
+                .add(tenure);
     }
 
     private void plan(ControlEvent.Planned planned) {
@@ -150,7 +161,7 @@ public final class OwnershipChecker {
             if (move.epoch().compareTo(tenures.lastKey()) <= 0) {
                 throw new Violation("P4", move + " does not have a new number");
             }
-            tenures.put(move.epoch(), new Tenure(move.range(), move.owner(), predecessors));
+            add(move.epoch(), new Tenure(move.range(), move.owner(), predecessors));
             predecessors.forEach(predecessor -> succeed(predecessor, move.owner()));
         }
         long reached = 0;
@@ -282,7 +293,8 @@ public final class OwnershipChecker {
 
     private Stream<Tenure> tenuresOf(History key) {
         int hash = Keys.hash(Codecs.STRING.encode(key.key()));
-        return tenures.descendingMap().values().stream().filter(tenure -> tenure.range.contains(key.partition(), hash));
+        return byPartition.getOrDefault(key.partition(), List.of()).reversed().stream()
+                .filter(tenure -> tenure.range.contains(key.partition(), hash));
     }
 
     /** All of a partition's records before this offset are in commits that count. */

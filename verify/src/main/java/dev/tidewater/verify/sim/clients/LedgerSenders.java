@@ -42,6 +42,7 @@ public final class LedgerSenders {
     private boolean quarterHourDue;
     private boolean floodDue;
     private boolean stopped;
+    private boolean scatters = true;
 
     public LedgerSenders(World world, Scenario scenario, SimKafka kafka, LedgerOracle oracle) {
         this.world = world;
@@ -87,6 +88,18 @@ public final class LedgerSenders {
             world.timeline().after(dice.uniform(0, scenario.stormNanos()), this::floodIfDue);
         }
         sendBursts();
+    }
+
+    /** Unless they do, every result has its event's key: they send no rubbish, and no event that makes an entry in a book. */
+    public void scatter(boolean wanted) {
+        scatters = wanted;
+    }
+
+    private int nextId() {
+        do {
+            sent++;
+        } while (!scatters && Ledger.makesAnEntry(sent));
+        return sent;
     }
 
     private void floodIfDue() {
@@ -138,8 +151,8 @@ public final class LedgerSenders {
     private void beginQuarterHour() {
         world.coverage().reached(Situation.QUARTER_HOUR_IN_A_MOVE);
         int slot = scenario.slots() + 100 * ++quarterHours;
-        keys.forEach(key -> send(key, new LedgerEvent(LedgerEvent.Kind.GET, ++sent, slot, 0)));
-        keys.forEach(key -> send(key, new LedgerEvent(LedgerEvent.Kind.PUT, ++sent, slot, 8)));
+        keys.forEach(key -> send(key, new LedgerEvent(LedgerEvent.Kind.GET, nextId(), slot, 0)));
+        keys.forEach(key -> send(key, new LedgerEvent(LedgerEvent.Kind.PUT, nextId(), slot, 8)));
     }
 
     History someKey() {
@@ -148,7 +161,7 @@ public final class LedgerSenders {
 
     /** Shows that every key's range still runs, and that it runs on the right state. */
     public void touchEveryKey() {
-        keys.forEach(key -> send(key, new LedgerEvent(LedgerEvent.Kind.SCAN, ++sent, -2, scenario.slots())));
+        keys.forEach(key -> send(key, new LedgerEvent(LedgerEvent.Kind.SCAN, nextId(), -2, scenario.slots())));
     }
 
     /** Sends what a producer that has seen the input grow would. The oracle expects it once the returned action has run. */
@@ -158,7 +171,7 @@ public final class LedgerSenders {
         for (History key : keys) {
             int partition = scenario.partitionOf(key.key(), partitions);
             if (partition != key.partition()) {
-                LedgerEvent event = new LedgerEvent(LedgerEvent.Kind.COUNT, ++sent, 0, 0);
+                LedgerEvent event = new LedgerEvent(LedgerEvent.Kind.COUNT, nextId(), 0, 0);
                 produce(partition, record(key, event));
                 // The oracle's offsets are those of the key's first partition, whose last event is committed first.
                 long offset = key.versions().getLast().offset();
@@ -179,10 +192,10 @@ public final class LedgerSenders {
         History key = someKey();
         LedgerEvent event = new LedgerEvent(
                 dice.chance(0.1) ? LedgerEvent.Kind.FILL : dice.pick(scenario.kinds()),
-                ++sent,
+                nextId(),
                 dice.below(scenario.slots()) - 2,
                 dice.skewed(40, 2));
-        if (dice.chance(0.02)) {
+        if (scatters && dice.chance(0.02)) {
             sendRubbish(key, record(key, event));
         } else {
             send(key, event);

@@ -109,6 +109,7 @@ public final class FleetSimulation {
         int machines = scenario.workers() + scenario.spares();
         // Once the job exists, a trim of what it has not read would rightly block it.
         senders.trimSomeInputs();
+        senders.scatter(false);
         stage(machines + " join", 0, () -> {
             cluster.start();
             operator.watch(STATUS_INTERVAL_NANOS);
@@ -127,6 +128,7 @@ public final class FleetSimulation {
             case USUAL -> resize(scenario.workers());
             case PEAK -> resize(peak);
             case STEADY -> stage("steady on " + size, 0, () -> world.timeline().runFor(STEADY_NANOS));
+            case SCATTER -> senders.scatter(true);
             case LOSE_FEW -> stage("lose " + few, few, () -> lose(few));
             case STALL -> stage("half stall", Math.max(16, machines / 20), this::stallHalf);
             case ZONE -> loseZone("a zone", () -> {});

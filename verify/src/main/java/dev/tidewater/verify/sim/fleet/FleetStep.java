@@ -10,6 +10,11 @@ public enum FleetStep {
     PEAK,
     /** Ten seconds pass. */
     STEADY,
+    /**
+     * From now on some results have other keys than their events, as in the main job they do not. Every failover that meets an election
+     * must then ask every partition of those outputs.
+     */
+    SCATTER,
     /** One worker in a hundred is switched off. */
     LOSE_FEW,
     /** Half the workers stall for longer than the failure timeout, but not twice as long. */
@@ -27,6 +32,6 @@ public enum FleetStep {
     RESTART_IN_MOVE;
 
     /** An evening, a night, and a bad morning. */
-    public static final List<FleetStep> ALL =
+    public static final List<FleetStep> DEFAULT =
             List.of(USUAL, STEADY, PEAK, STEADY, LOSE_FEW, USUAL, STALL, ZONE_IN_MOVE, RESTART, ZONE, RESTART_IN_MOVE);
 }

@@ -30,7 +30,8 @@ final class ResultWaits {
     }
 
     void onResult(LedgerResult result) {
-        if (result instanceof LedgerResult.Total total && unanswered.get(total.key()) instanceof Queue<Sent> events) {
+        if (result instanceof LedgerResult.Total total) {
+            Queue<Sent> events = unanswered.computeIfAbsent(total.key(), _ -> new ArrayDeque<>());
             while (!events.isEmpty() && events.element().count() <= total.line().count()) {
                 longestNanos =
                         Math.max(longestNanos, timeline.now() - events.remove().nanos());

@@ -112,9 +112,13 @@ public final class Ledger {
         Line line = new Line(key, last.count() + 1, mix(digest, seen));
         context.state(LAST).set(line);
         context.emit(TOTALS, key, line);
-        if (event.id() % 3 != 0) {
+        if (makesAnEntry(event.id())) {
             context.emit(ENTRIES, "book-" + event.id() % 4, line);
         }
+    }
+
+    public static boolean makesAnEntry(int eventId) {
+        return eventId % 3 != 0;
     }
 
     private static long lookUp(Line last, LedgerEvent event, Context context) {

@@ -18,8 +18,10 @@ class FleetSimulationTest {
     @BeforeAll
     static void bothKeepEveryPromiseAndFenceNoHealthyWorker() {
         Trace.silence();
-        new FleetSimulation(SMALL, 1, false, small::add).run(FleetStep.ALL);
-        new FleetSimulation(TIMES * SMALL, 1, false, large::add).run(FleetStep.ALL);
+        List<FleetStep> steps = new ArrayList<>(FleetStep.DEFAULT);
+        steps.add(1, FleetStep.SCATTER);
+        new FleetSimulation(SMALL, 1, false, small::add).run(steps);
+        new FleetSimulation(TIMES * SMALL, 1, false, large::add).run(steps);
     }
 
     @Test
