@@ -332,6 +332,8 @@
 - [F9. While any partition of any output is offline, a worker that joins processes nothing](bugs/bug-F9-joining-while-an-output-is-offline.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
+- [FL20. After a restart of thousands of workers, the controllers depose each other](bugs/bug-FL20-leaders-depose-each-other.md)
+- [FL21. One silent member stops all collection](bugs/bug-FL21-a-silent-member-stops-collection.md)
 - [FL3. A slow store made failovers read every output partition](bugs/bug-FL3-failovers-read-every-output.md)
 - [FL4. Each failover after an election reads the outputs' last minutes again](bugs/bug-FL4-each-failover-reads-the-outputs-again.md)
 - [FL5. A whole restart made its plan while most workers were still waiting to join](bugs/bug-FL5-restart-planned-too-soon.md)
@@ -464,7 +466,7 @@
 - [KN2. A pause changed a `join`'s answers if events had old timestamps](bugs/bug-KN2-old-stamps-in-a-backlog.md)
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
 - [KN21. A growth during the load of a grown table blocked a new job for good](bugs/bug-KN21-growth-in-a-load.md)
-- [KN23. Four things that are unexplained at size](bugs/bug-KN23-unexplained-at-size.md)
+- [KN23. Three things that are unexplained at size](bugs/bug-KN23-unexplained-at-size.md)
 - [KN24. After an election, a failover waits for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
 - [KN25. Brokers seemed to use much processor time because clocks were shifted](bugs/bug-KN25-brokers-cpu-with-shifted-clocks.md)
 - [KN26. Ownership did not switch at once](bugs/bug-KN26-turns-put-off-the-switch.md)
@@ -610,6 +612,7 @@
 - [SK3. A sound record could be rejected when only one broker knew of a growth](bugs/bug-SK3-sound-record-rejected-on-the-word-of-laggards.md)
 - [ST1. A spreadsheet's offsets were misread](bugs/bug-ST1-offsets-from-a-spreadsheet.md)
 - [ST1b. With repeating timers, a slightly full worker processed no event at all](bugs/bug-ST1b-starved-by-timers.md)
+- [ST2. When keys are hot in turn, the controller stops cutting them out](bugs/bug-ST2-hot-keys-in-turn.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
 - [SV1. An import connected stages whose watermarks differed](bugs/bug-SV1-import-connects-stages-in-different-times.md)

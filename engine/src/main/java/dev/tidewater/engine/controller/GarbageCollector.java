@@ -12,10 +12,11 @@ import dev.tidewater.engine.controller.membership.ScatteredOutputs;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.controller.storage.ReportedFloors;
+import dev.tidewater.engine.controller.storage.Roots;
+import dev.tidewater.engine.controller.storage.RunPartitions;
 import dev.tidewater.engine.controller.storage.StageTrimmer;
 import dev.tidewater.engine.controller.storage.StoreAudit;
 import dev.tidewater.engine.controller.tables.Preloads;
-import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Partition;
@@ -31,7 +32,6 @@ import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,6 +52,9 @@ import org.slf4j.LoggerFactory;
  * <p>Anything that a range may ever read is in a root or is yet to be written, so garbage stays garbage and it does no
  * harm to delete it late. It acts only after the control log has confirmed that no later leader had made epochs or
  * terms that it does not know.
+ *
+ * <p>An epoch that it has {@linkplain Roots#unheard not heard of} holds back only the runs of its partition, those whose partition
+ * is not known, and the journals that it may have spans in. The model is verify/model/silence.pml.
  */
 final class GarbageCollector {
     private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -66,6 +70,7 @@ final class GarbageCollector {
     private final ControlCopies copies;
     private final StageTrimmer stages;
     private final ReportedFloors floors;
+    private final RunPartitions runPartitions = new RunPartitions();
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
 
     /** The deletions of the last sweep, if they had to wait. */
@@ -105,17 +110,23 @@ final class GarbageCollector {
         });
     }
 
+    void onReport(Report report) {
+        runPartitions.onReport(report);
+    }
+
     private void trim() {
-        roots().ifPresent(roots -> {
-            trimJournals(roots);
+        if (savepoints.isCutting()) {
+            return;
+        }
+        Roots job = Roots.of(state, heartbeats);
+        List<Checkpoint> readers = readersOf(job);
+        List<Checkpoint> roots = withFallbacks(readers);
+        trimJournals(roots, job.unheard());
+        if (job.areComplete()) {
             Preloads.releaseLoaded(context, roots);
-            List<Checkpoint> readers = new ArrayList<>(roots);
-            // The fallbacks come last.
-            readers.subList(readers.size() - state.fallbacks().size(), readers.size())
-                    .clear();
             stages.trimIfDue(state.layout(), readers, state.fallbacks(), floors.lowestOf(publishingTerms()));
             state.provenance().origin().ifPresent(origin -> letGoOf(origin, roots));
-        });
+        }
     }
 
     private Set<Term> publishingTerms() {
@@ -130,14 +141,15 @@ final class GarbageCollector {
         ports.loop().schedule(context.settings().collectionInterval(), () -> work.accept(() -> everyInterval(work)));
     }
 
-    private Optional<List<Checkpoint>> roots() {
-        if (savepoints.isCutting()) {
-            return Optional.empty();
-        }
-        return jobRoots()
-                .map(roots -> Stream.of(roots, waysBackOf(roots), savepointParts(), state.fallbacks())
-                        .flatMap(Collection::stream)
-                        .toList());
+    private List<Checkpoint> readersOf(Roots job) {
+        List<Checkpoint> roots = job.known();
+        return Stream.of(roots, waysBackOf(roots), savepointParts())
+                .flatMap(Collection::stream)
+                .toList();
+    }
+
+    private List<Checkpoint> withFallbacks(List<Checkpoint> readers) {
+        return Stream.concat(readers.stream(), state.fallbacks().stream()).toList();
     }
 
     private static List<Checkpoint> waysBackOf(List<Checkpoint> roots) {
@@ -151,44 +163,22 @@ final class GarbageCollector {
         return state.savingUnderWay().map(LoggedSavepoint::parts).orElse(List.of());
     }
 
-    /** Every checkpoint that a range may yet be read from; or nothing, if some term has not said enough to tell. */
-    Optional<List<Checkpoint>> jobRoots() {
-        List<Checkpoint> roots = new ArrayList<>();
-        for (Member member : state.members()) {
-            Optional<Report> report = heartbeats.reportOf(member.term());
-            if (report.isEmpty()) {
-                return Optional.empty();
-            }
-            report.get().restatement().wholeCheckpoints().stream()
-                    .filter(checkpoint -> state.isOpen(checkpoint.epoch()))
-                    .forEach(roots::add);
-        }
-        Set<Epoch> reported = roots.stream().map(Checkpoint::epoch).collect(Collectors.toSet());
-        for (EpochState epochState : state.epochStates()) {
-            if (!epochState.isClosed() && epochState.adopted() && !reported.contains(epochState.epoch())) {
-                return Optional.empty();
-            }
-            epochState.closing().filter(closing -> state.isBuiltOn(epochState)).ifPresent(roots::add);
-        }
-        return Optional.of(roots);
-    }
-
-    private void trimJournals(List<Checkpoint> roots) {
+    private void trimJournals(List<Checkpoint> roots, List<EpochState> unheard) {
         long[] keepFrom = IntStream.range(0, state.journalEnds().size())
                 .mapToLong(this::copiedEndOf)
                 .toArray();
         for (Member member : List.copyOf(state.members())) {
-            RecoveryPoint point =
-                    heartbeats.reportOf(member.term()).orElseThrow().recoveryPoint();
-            if (!point.equals(member.recoveryPoint())) {
-                context.decisions().decide(new ControlEvent.Advanced(member.term(), point));
-            }
-            keepFrom[member.admission().journal()] = point.seekOffset();
+            Optional<RecoveryPoint> point = heartbeats.reportOf(member.term()).map(Report::recoveryPoint);
+            point.filter(reported -> !reported.equals(member.recoveryPoint()))
+                    .ifPresent(later -> context.decisions().decide(new ControlEvent.Advanced(member.term(), later)));
+            keepFrom[member.admission().journal()] =
+                    point.map(RecoveryPoint::seekOffset).orElse(0L);
         }
         for (UnfinishedTerm term : state.outputs().unfinished()) {
             keepFrom[term.admission().journal()] = term.from().seekOffset();
         }
         roots.forEach(root -> spare(root.spans(), keepFrom));
+        unheard.forEach(epoch -> epoch.journalsAmong(keepFrom.length).forEach(journal -> keepFrom[journal] = 0));
         List<Partition> journals =
                 IntStream.range(0, keepFrom.length).mapToObj(context::journal).toList();
         context.decisions()
@@ -244,36 +234,41 @@ final class GarbageCollector {
 
     /** The audit goes on while a savepoint is being cut, which can take minutes. Only the deletions wait. */
     private void sweepStore(Runnable then) {
-        Optional<List<Checkpoint>> audited = jobRoots();
-        if (audited.isEmpty()) {
-            then.run();
-            return;
-        }
-        audit.run(audited.get(), savepointParts(), listing -> {
+        Roots audited = Roots.of(state, heartbeats);
+        runPartitions.onSweep(audited);
+        audit.run(audited, savepointParts(), listing -> {
             putOff = () -> {};
-            listing.ifPresent(names -> deleteGarbage(names, audited.get()));
+            listing.ifPresent(names -> deleteGarbage(names, audited));
             then.run();
         });
     }
 
-    private void deleteGarbage(Set<String> listing, List<Checkpoint> audited) {
+    private void deleteGarbage(Set<String> listing, Roots audited) {
         putOff = savepoints.isCutting() ? () -> deleteGarbage(listing, audited) : () -> {};
         if (deleting == 0) {
-            // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
-            roots().map(latest ->
-                            Stream.concat(audited.stream(), latest.stream()).toList())
-                    .ifPresent(roots -> delete(garbageAmong(listing, roots)));
+            if (!savepoints.isCutting()) {
+                Roots latest = Roots.of(state, heartbeats);
+                // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
+                List<Checkpoint> roots = Stream.concat(
+                                audited.known().stream(), withFallbacks(readersOf(latest)).stream())
+                        .toList();
+                delete(garbageAmong(
+                        listing,
+                        roots,
+                        runPartitions.beyondTheUnheard(audited).and(runPartitions.beyondTheUnheard(latest))));
+            }
             replaceScatterNotes(listing);
         }
     }
 
-    private List<String> garbageAmong(Set<String> names, List<Checkpoint> roots) {
+    private List<String> garbageAmong(Set<String> names, List<Checkpoint> roots, Predicate<String> isNotHeld) {
         Set<String> live = Stream.concat(roots.stream(), Preloads.asRoots(state.layout()).stream())
                 .flatMap(root -> root.layers().stream())
                 .map(layer -> layer.run().name())
                 .collect(Collectors.toSet());
         Stream<String> runs = names.stream()
                 .filter(name -> !live.contains(name)
+                        && isNotHeld.test(name)
                         && SstName.parse(name).filter(this::isSettled).isPresent());
         return Stream.concat(runs, ControlCopies.outdatedAmong(names)).toList();
     }
@@ -309,7 +304,10 @@ final class GarbageCollector {
                     .whenConfirmed(() -> ports.tasks().submit(Tasks.Kind.UPKEEP, task, result -> {
                         deleting--;
                         switch (result) {
-                            case Result.Ok<Result.Done> _ -> ports.witness().saw(CoverageMark.RUN_COLLECTED);
+                            case Result.Ok<Result.Done> _ -> {
+                                ports.witness().saw(CoverageMark.RUN_COLLECTED);
+                                runPartitions.onDeleted(names);
+                            }
                             case Result.Failed<Result.Done> failed ->
                                 LOG.warn("Could not delete unused runs: {}", failed.detail());
                         }

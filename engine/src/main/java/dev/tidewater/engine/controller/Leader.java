@@ -40,6 +40,7 @@ import dev.tidewater.engine.controller.storage.Fallbacks;
 import dev.tidewater.engine.controller.storage.JournalWatch;
 import dev.tidewater.engine.controller.storage.Markers;
 import dev.tidewater.engine.controller.storage.ReportedFloors;
+import dev.tidewater.engine.controller.storage.Roots;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.storage.StoreAudit;
 import dev.tidewater.engine.controller.tables.TurnStages;
@@ -47,6 +48,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Observation;
@@ -59,6 +61,7 @@ import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +90,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final HungCalls hungCalls;
     private final Planning planning;
     private final StoreAudit audit;
+    private final GarbageCollector collector;
     private final ReportedFloors floors = new ReportedFloors();
     private final ControlCopies copies;
     private final JournalWatch journal;
@@ -122,8 +126,9 @@ final class Leader implements RpcEndpoint.Handler {
         this.savepoints = new SavepointTaker(context, heartbeats, guard);
         this.copies = new ControlCopies(context);
         this.audit = new StoreAudit(context, heartbeats, guard, markers, copies, savepoints::failIfItNeeds);
-        GarbageCollector collector = new GarbageCollector(context, heartbeats, audit, savepoints, copies, floors);
-        this.admissions = new Admissions(context, challenges, collector::jobRoots);
+        this.collector = new GarbageCollector(context, heartbeats, audit, savepoints, copies, floors);
+        this.admissions = new Admissions(
+                context, challenges, () -> Roots.of(state, heartbeats).ifComplete());
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, heartbeats);
         this.detector = new FailureDetector(
@@ -318,7 +323,8 @@ final class Leader implements RpcEndpoint.Handler {
                         .filter(epochState -> !epochState.standsAlone())
                         .isPresent()) {
                     Fallbacks.handOn(context, checkpoint);
-                    decisions.decide(new ControlEvent.Adopted(checkpoint.epoch()));
+                    decisions.decide(
+                            new ControlEvent.Adopted(checkpoint.epoch(), journalsOf(member.get(), checkpoint)));
                 }
             }
             Fallbacks.log(context, report);
@@ -328,6 +334,7 @@ final class Leader implements RpcEndpoint.Handler {
             report.keySchemas().forEach(key -> KeySchemas.log(context, key));
             report.released().forEach(this::close);
             audit.onCheck(report.store());
+            collector.onReport(report);
             repeats.onReport(report);
             remedies.onReport(report);
             floors.onReport(term, report.settledFloors());
@@ -335,6 +342,17 @@ final class Leader implements RpcEndpoint.Handler {
             assignments.acknowledge(member.get(), heartbeat.version());
             detector.onReport(member.get(), report);
         }
+    }
+
+    /** All in which an epoch that begins so can ever have spans. */
+    private List<Long> journalsOf(Member owner, Checkpoint first) {
+        return Stream.concat(
+                        Stream.of(owner.admission().journal()),
+                        first.goneBack().spans().stream().map(Span::journal))
+                .filter(_ -> state.layout().has(Feature.INHERITED_JOURNALS))
+                .distinct()
+                .map(Integer::longValue)
+                .toList();
     }
 
     /** Nothing here knows those any more. The worker forgets them too with its next assignment. */

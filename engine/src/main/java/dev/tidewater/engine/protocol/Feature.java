@@ -164,6 +164,9 @@ public enum Feature {
     /** A job's timers in processing time wait for its input. Internal topics carry marks for that, which an older build would take for bad records. */
     TIMERS_AFTER_INPUT(3),
 
+    /** The control log says in which journals each adopted epoch may have spans, so that one which is silent holds back no others. */
+    INHERITED_JOURNALS(3),
+
     /** An earlier owner tells later ones itself when its pending outputs are published. */
     DIRECT_WORD_TO_HEIRS(2),
 

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  * @param history the last plans that are over, oldest first
  * @param unowned the ranges that no worker has now
  * @param skipped the latest records and timers that operators have skipped
+ * @param hotKeys the hottest first
  */
 public record JobStatus(
         @Field(1) String job,
@@ -36,7 +37,8 @@ public record JobStatus(
         @Field(10) List<PastPlan> history,
         @Field(11) List<RangeStatus> unowned,
         @Field(12) List<CallSite> skipped,
-        @Field(220) Optional<FeatureStatus> features) {
+        @Field(220) Optional<FeatureStatus> features,
+        @Field(1040) List<Vitals.HotKey> hotKeys) {
 
     /** All of the job's, with or without an owner. */
     public List<RangeStatus> ranges() {
@@ -71,7 +73,8 @@ public record JobStatus(
                 history,
                 unowned.stream().map(change).toList(),
                 skipped,
-                features);
+                features,
+                hotKeys);
     }
 
     /** Of all stages together. */

@@ -2,6 +2,7 @@ package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.wire.Field;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
@@ -24,6 +25,11 @@ public record Vitals(
 
     /** A longer key is cut to this length. */
     public static final int MAX_KEY_BYTES = 64;
+
+    /** One of its keys for people, marked if it may have been cut short. */
+    public static String textOf(byte[] key) {
+        return new String(key, StandardCharsets.UTF_8) + (key.length >= MAX_KEY_BYTES ? "…" : "");
+    }
 
     /** @param busyMicrosPerSecond the time that the engine's thread spent in the stage's calls */
     public record OfStage(

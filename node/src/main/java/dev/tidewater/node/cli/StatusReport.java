@@ -25,6 +25,8 @@ final class StatusReport {
     /** With Kafka away, every range has one. */
     private static final int MAX_PROBLEMS = 20;
 
+    private static final int MAX_HOT_KEYS = 3;
+
     private StatusReport() {}
 
     static String of(Status status, boolean withRanges) {
@@ -77,6 +79,10 @@ final class StatusReport {
         if (!status.capacity().policy().equals(Scaling.MANUAL.describe())) {
             text.append(sizing(status.capacity()));
         }
+        status.hotKeys().orElse(List.of()).stream()
+                .limit(MAX_HOT_KEYS)
+                .map(StatusReport::hotKey)
+                .forEach(text::append);
         status.features().ifPresent(features -> text.append(levels(features)));
         text.append("Kafka %s, HTTP %s, controller %s\n\n"
                 .formatted(status.bootstrap(), status.http(), status.controller()));
@@ -93,6 +99,12 @@ final class StatusReport {
                 : Words.count(plan.movingRanges(), "range") + " moving, " + Words.bytes(plan.bytesLeft()) + " left of "
                         + Words.bytes(plan.bytesLeft() + plan.bytesLanded());
         return "Plan %d (%s): %s.".formatted(plan.number(), plan.reason(), state);
+    }
+
+    /** Senders choose the keys, and must not be able to steer a terminal with them. */
+    private static String hotKey(Status.HotKey hot) {
+        return "Key '%s' is hot, with %d events/s in range %s.\n"
+                .formatted(hot.key().replaceAll("\\p{C}", "?"), hot.eventsPerSecond(), hot.range());
     }
 
     private static String sizing(Capacity capacity) {

@@ -1,6 +1,5 @@
 package dev.tidewater.node.console;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.engine.keyspace.Epoch;
@@ -84,8 +83,7 @@ public record Scene(
         static Key of(byte[] key) {
             boolean cut = key.length >= Vitals.MAX_KEY_BYTES;
             return new Key(
-                    new String(key, UTF_8) + (cut ? "…" : ""),
-                    cut || key.length == 0 ? Optional.empty() : Optional.of(KeyPath.of(key)));
+                    Vitals.textOf(key), cut || key.length == 0 ? Optional.empty() : Optional.of(KeyPath.of(key)));
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.PastPlan;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
+import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  * @param codedProblems one for each of the reasons in {@code health}, and for code that was refused or is waiting; absent from a node of a release that had no codes
  * @param workers all that are not spares
  * @param unowned the ranges that no worker has now
+ * @param hotKeys the hottest first; absent from a node of a release that named none
  */
 public record Status(
         String job,
@@ -40,7 +42,8 @@ public record Status(
         List<Worker> workers,
         List<Worker> spares,
         List<Range> unowned,
-        Optional<Features> features) {
+        Optional<Features> features,
+        Optional<List<HotKey>> hotKeys) {
 
     private static final Comparator<Worker> W2_BEFORE_W10 =
             Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
@@ -70,7 +73,11 @@ public record Status(
                 status.unowned().stream()
                         .map(range -> Range.of(range, status.stages()))
                         .toList(),
-                Features.of(status));
+                Features.of(status),
+                Optional.of(status.hotKeys().stream()
+                        .map(hot ->
+                                new HotKey(Vitals.textOf(hot.key()), hot.range().toString(), hot.eventsPerSecond()))
+                        .toList()));
     }
 
     public List<Worker> workersAndSpares() {
@@ -104,12 +111,16 @@ public record Status(
                 workers,
                 spares,
                 unowned,
-                features);
+                features,
+                hotKeys);
     }
 
     private static String lowerCase(Enum<?> value) {
         return value.name().toLowerCase(Locale.ROOT);
     }
+
+    /** A key with a noticeable share of its worker's events in the last few seconds. */
+    public record HotKey(String key, String range, long eventsPerSecond) {}
 
     /** A worker in its present term. */
     public record Worker(

@@ -127,7 +127,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 List.of(),
                 List.of(),
                 List.of(),
-                Optional.empty());
+                Optional.empty(),
+                List.of());
     }
 
     private List<Observation.Sample> seconds(long nowSeconds, long count) {

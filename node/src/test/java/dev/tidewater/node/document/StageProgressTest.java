@@ -88,7 +88,8 @@ class StageProgressTest {
                                 List.of(),
                                 List.of(),
                                 List.of(),
-                                Optional.empty()),
+                                Optional.empty(),
+                                List.of()),
                         NOW)
                 .getLast();
     }

@@ -4,7 +4,6 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -93,11 +92,7 @@ class ManyReturnsTest extends StagedFleet {
         cluster.boot(source);
         pass(5);
 
-        if (hasGained(source, beforeTheGrow)) {
-            assertThat(partitionsMovedSince(atFirst).keySet()).isSubsetOf(source.workerId());
-            assertEveryEventIsAnswered();
-            KnownBug.allowFailure("MV7", "is back with state", this::assertAllAreHome);
-        }
+        assertThat(hasGained(source, beforeTheGrow)).isEqualTo(mayHaveGained);
         assertAllAreHome();
     }
 

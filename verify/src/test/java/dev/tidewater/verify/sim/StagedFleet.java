@@ -56,6 +56,9 @@ abstract class StagedFleet {
     /** They get no event until the load ends, so their counts must be kept for long. */
     final Set<String> quietKeys = new HashSet<>();
 
+    /** Their waits are left out of the longest. */
+    final Set<String> untimedKeys = new HashSet<>();
+
     /** Every other key gets an event in each round. */
     long roundNanos = 100 * MILLIS;
 
@@ -74,6 +77,7 @@ abstract class StagedFleet {
     private final Map<String, Deque<Long>> unansweredNanos = new TreeMap<>();
     private final Map<String, Long> counts = new HashMap<>();
     private long longestWaitNanos;
+    private String hotKey = HOT_KEY;
     private int hotEventsPerRound;
     private boolean sending;
 
@@ -120,13 +124,20 @@ abstract class StagedFleet {
 
     /** One key gets more events, and dearer ones, than any worker can process. Returns what ends that. */
     Runnable overloadOneKey() {
+        return overload(HOT_KEY);
+    }
+
+    Runnable overload(String key) {
+        hotKey = key;
         hotEventsPerRound = 400;
         return () -> hotEventsPerRound = 0;
     }
 
     /** Since the load began or this was last asked, and with the events that still wait. */
     long takeLongestWaitMillis() {
-        long oldestNanos = unansweredNanos.values().stream()
+        long oldestNanos = unansweredNanos.entrySet().stream()
+                .filter(key -> !untimedKeys.contains(key.getKey()))
+                .map(Map.Entry::getValue)
                 .filter(times -> !times.isEmpty())
                 .mapToLong(times -> world.timeline().now() - times.getFirst())
                 .max()
@@ -230,7 +241,7 @@ abstract class StagedFleet {
                 .answering((_, state) ->
                         Codecs.STRING.encode(state.state(COUNT).orElse(0L).toString()))
                 .process((key, _, context) -> {
-                    long nanos = hotEventsPerRound > 0 && key.equals(HOT_KEY)
+                    long nanos = hotEventsPerRound > 0 && key.equals(hotKey)
                             ? MILLIS / 2
                             : eventNanosOf.getOrDefault(scenario.partitionOf(key), eventNanos);
                     if (nanos > 0) {
@@ -252,7 +263,7 @@ abstract class StagedFleet {
                     .forEach(key -> send(
                             key,
                             eventsPerRound.getOrDefault(scenario.partitionOf(key), 1)
-                                    + (key.equals(HOT_KEY) ? hotEventsPerRound : 0)));
+                                    + (key.equals(hotKey) ? hotEventsPerRound : 0)));
             world.timeline().after(roundNanos, this::sendRounds);
         }
     }
@@ -282,7 +293,9 @@ abstract class StagedFleet {
                     .as("the count of %s at offset %d", key, offset)
                     .isEqualTo(counts.merge(key, 1L, Long::sum));
             long sentNanos = Objects.requireNonNull(unansweredNanos.get(key)).removeFirst();
-            longestWaitNanos = Math.max(longestWaitNanos, world.timeline().now() - sentNanos);
+            if (!untimedKeys.contains(key)) {
+                longestWaitNanos = Math.max(longestWaitNanos, world.timeline().now() - sentNanos);
+            }
         }
     }
 }

@@ -7,12 +7,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * Finds the workers that are behind and will not soon catch up, and says when a plan could rescue them. Unlike a {@linkplain HotSpots hot
- * spot}, this is acted on within seconds, since events are waiting. Each plan that does not end it makes the next wait four times as long.
+ * spot}, this is acted on within seconds, since events are waiting. Each plan that does not end a worker's overload makes that worker's next wait four times as long.
  */
 public final class Overloads {
     /** Of the worker's own work. */
@@ -48,15 +49,19 @@ public final class Overloads {
         }
     }
 
+    /** Those of one worker, since it was last calm. */
+    private static final class Rescues {
+        long waitNanos;
+        long nextNanos;
+        long troubledNanos;
+    }
+
     private final Map<Term, Behind> behind = new HashMap<>();
     private final Room room = new Room();
     private final Map<Term, Duration> overloaded = new TreeMap<>();
     private final Set<Term> withBacklog = new HashSet<>();
     private final Map<Term, Long> lastMovingNanos = new HashMap<>();
-    private Set<Term> lastRescued = Set.of();
-    private long waitNanos;
-    private long nextRescueNanos;
-    private long troubledNanos;
+    private final Map<Term, Rescues> rescues = new HashMap<>();
 
     /** Until then the figures still show the last move. */
     private long measuredFromNanos = Long.MIN_VALUE;
@@ -108,51 +113,56 @@ public final class Overloads {
         return new TreeMap<>(overloaded);
     }
 
-    public Map<Term, Duration> evidenceOutsideMoves() {
-        Map<Term, Duration> evidence = evidence();
-        evidence.keySet().removeIf(this::showsAMove);
-        return evidence;
-    }
-
     /** The workers that have no time for more, even if they are catching up. */
     public Set<Term> withBacklog() {
         return withBacklog;
     }
 
     /** Says that the rescue that was just due is not yet worth its bytes, so that it does not count as one that failed. */
-    public void postponeRescue(long nowNanos) {
-        waitNanos /= 4;
-        nextRescueNanos = nowNanos + LASTING_NANOS;
+    public void postponeRescue(long nowNanos, Set<Term> workers) {
+        for (Term worker : workers) {
+            Rescues own = Objects.requireNonNull(rescues.get(worker));
+            own.waitNanos /= 4;
+            own.nextNanos = nowNanos + LASTING_NANOS;
+        }
     }
 
     /**
-     * Whether to plan now.
+     * The workers to relieve now, with their {@link #evidence}.
      *
      * @param isSettled whether most workers have no part in a move
      * @param loads of every worker that the plan could take from or give to
-     * @param byOneKey whether a hot key is the cause, so that cutting it out helps even if no worker has room
      */
-    public boolean isRescueDue(long nowNanos, boolean isSettled, Map<Term, Long> loads, boolean byOneKey) {
+    public Map<Term, Duration> takeDueRescues(long nowNanos, boolean isSettled, Map<Term, Long> loads) {
         if (!isSettled) {
             measuredFromNanos = nowNanos + FIRST_WAIT_NANOS;
         }
-        if (!isSettled || !overloaded.isEmpty() || lastRescued.stream().anyMatch(this::showsAMove)) {
-            troubledNanos = nowNanos;
-        } else if (nowNanos - troubledNanos >= CALM_NANOS) {
-            waitNanos = 0;
-        }
+        rescues.forEach((worker, own) -> {
+            if (!isSettled || overloaded.containsKey(worker) || showsAMove(worker)) {
+                own.troubledNanos = nowNanos;
+            }
+        });
+        rescues.values().removeIf(own -> nowNanos - own.troubledNanos >= CALM_NANOS);
+        Map<Term, Duration> due = evidence();
+        due.keySet().removeIf(worker -> !loads.containsKey(worker) || isWaiting(worker, nowNanos));
         double mean = meanOf(loads);
-        boolean hasRoom = isThereRoom(loads);
-        boolean wouldHelp = workers().stream()
-                .filter(loads::containsKey)
-                .anyMatch(worker -> byOneKey || (hasRoom && loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean));
-        if (nowNanos < measuredFromNanos || !wouldHelp || (waitNanos > 0 && nowNanos < nextRescueNanos)) {
-            return false;
+        if (nowNanos < measuredFromNanos
+                || due.keySet().stream().noneMatch(worker -> loads.getOrDefault(worker, 0L) > UNEVEN_SHARE * mean)
+                || !isThereRoom(loads)) {
+            return Map.of();
         }
-        waitNanos = Math.clamp(4 * waitNanos, FIRST_WAIT_NANOS, LONGEST_WAIT_NANOS);
-        nextRescueNanos = nowNanos + waitNanos;
-        lastRescued = Set.copyOf(workers());
-        return true;
+        for (Term worker : due.keySet()) {
+            Rescues own = rescues.computeIfAbsent(worker, _ -> new Rescues());
+            own.waitNanos = Math.clamp(4 * own.waitNanos, FIRST_WAIT_NANOS, LONGEST_WAIT_NANOS);
+            own.nextNanos = nowNanos + own.waitNanos;
+            own.troubledNanos = nowNanos;
+        }
+        return due;
+    }
+
+    private boolean isWaiting(Term worker, long nowNanos) {
+        Rescues own = rescues.get(worker);
+        return own != null && nowNanos < own.nextNanos;
     }
 
     /**

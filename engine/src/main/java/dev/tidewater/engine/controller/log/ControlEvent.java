@@ -84,9 +84,13 @@ public sealed interface ControlEvent {
             @Field(150) List<Term> drained)
             implements ControlEvent {}
 
-    /** An epoch's checkpoint is in its term's journal, so it no longer rests on its predecessors'. */
+    /**
+     * An epoch's checkpoint is in its term's journal, so it no longer rests on its predecessors'.
+     *
+     * @param journals as in {@link EpochState}
+     */
     @Case(6)
-    record Adopted(@Field(1) Epoch epoch) implements ControlEvent {}
+    record Adopted(@Field(1) Epoch epoch, @Field(1040) List<Long> journals) implements ControlEvent {}
 
     /** An epoch has its last checkpoint. Its outputs are published, but for those that are logged as pending. */
     @Case(7)

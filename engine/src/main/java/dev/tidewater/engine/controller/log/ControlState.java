@@ -136,8 +136,8 @@ public final class ControlState {
                 move(planned.moves());
                 layout.ifPresent(present -> outputs.scopes().onPlanned(planned.moves(), present));
             }
-            case ControlEvent.Adopted(Epoch epoch) -> {
-                put(epochState(epoch).asAdopted());
+            case ControlEvent.Adopted(Epoch epoch, List<Long> journals) -> {
+                put(epochState(epoch).asAdopted(journals));
                 dropNeedlessFallbacksAround(epoch);
             }
             case ControlEvent.Closed(Checkpoint closing) -> {
@@ -147,7 +147,7 @@ public final class ControlState {
             case ControlEvent.FallbackMoved(Checkpoint fallback) -> fallbacks.put(fallback.epoch(), fallback);
             case ControlEvent.TermEnded(Term term, long fenceOffset) -> {
                 journalEnds.set(member(term).admission().journal(), fenceOffset);
-                lastRanges.onTermEnded(member(term).id(), epochStatesOf(term), this::isGivenAway);
+                lastRanges.onTermEnded(member(term).id(), epochStatesOf(term), this::isGivenAway, this::isArriving);
                 remove(member(term));
                 tails.onTermEnded(term);
                 outputs.onTermEnded(term);
@@ -511,7 +511,8 @@ public final class ControlState {
     }
 
     private void startFrom(Checkpoint start) {
-        put(new EpochState(start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start)));
+        put(new EpochState(
+                start.epoch(), start.range(), NOBODY, List.of(), List.of(), true, Optional.of(start), List.of()));
         nextEpoch = start.epoch().number() + 1;
     }
 
@@ -520,6 +521,13 @@ public final class ControlState {
         return member(epochState.owner()).role() == Role.ACTIVE
                 && overlapping(epochState.range())
                         .anyMatch(other -> other.adopted() && other.epoch().compareTo(epochState.epoch()) > 0);
+    }
+
+    /** An earlier owner keeps its copy until the state has landed. */
+    private boolean isArriving(EpochState epochState) {
+        return overlapping(epochState.range())
+                .anyMatch(other -> other.epoch().compareTo(epochState.epoch()) < 0
+                        && !other.owner().equals(epochState.owner()));
     }
 
     private void move(List<ControlEvent.Move> moves) {
@@ -531,7 +539,8 @@ public final class ControlState {
                         currentIn(move.range()).map(EpochState::epoch).toList(),
                         List.of(),
                         false,
-                        Optional.empty()))
+                        Optional.empty(),
+                        List.of()))
                 .toList();
         for (EpochState epochState : begun) {
             epochState.predecessors().forEach(epoch -> put(epochState(epoch).succeededBy(epochState.epoch())));

@@ -20,8 +20,9 @@ public final class LastRanges {
      * A range, and the epoch in which the worker held it.
      *
      * @param wasHandedOver whether the worker stayed active without it, and had only its frozen copy
+     * @param wasArriving whether its state was still on its way from another worker
      */
-    public record Held(Epoch epoch, Range range, boolean wasHandedOver) {}
+    public record Held(Epoch epoch, Range range, boolean wasHandedOver, boolean wasArriving) {}
 
     private final SequencedMap<String, List<Held>> byId = new LinkedHashMap<>();
 
@@ -30,10 +31,18 @@ public final class LastRanges {
     }
 
     /** A term that had begun no range has left the disk as it was. */
-    void onTermEnded(String id, Stream<EpochState> epochStates, Predicate<EpochState> isHandedOver) {
+    void onTermEnded(
+            String id,
+            Stream<EpochState> epochStates,
+            Predicate<EpochState> isHandedOver,
+            Predicate<EpochState> isArriving) {
         List<Held> ranges = epochStates
                 .filter(EpochState::adopted)
-                .map(epochState -> new Held(epochState.epoch(), epochState.range(), isHandedOver.test(epochState)))
+                .map(epochState -> new Held(
+                        epochState.epoch(),
+                        epochState.range(),
+                        isHandedOver.test(epochState),
+                        isArriving.test(epochState)))
                 .toList();
         if (!ranges.isEmpty()) {
             byId.putLast(id, ranges);

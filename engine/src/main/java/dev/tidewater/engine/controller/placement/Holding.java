@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A range as the planner sees it.
@@ -32,6 +33,20 @@ public record Holding(
     public long totalLoad() {
         return load.stream().mapToLong(Long::longValue).sum()
                 + hotKeys.stream().mapToLong(HotKey::load).sum();
+    }
+
+    /** After its own, with those parts of some more that lie in its range. */
+    public Holding withCopiesAmong(List<Copy> more) {
+        Stream<Copy> within = more.stream()
+                .filter(copy -> copy.slice().overlaps(range.slice()))
+                .map(copy -> new Copy(copy.slice().intersect(range.slice()), copy.holder()));
+        return new Holding(
+                range,
+                owner,
+                load,
+                hotKeys,
+                bytes,
+                Stream.concat(copies.stream(), within).toList());
     }
 
     Holding renumbered(Range same) {

@@ -12,7 +12,9 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.planning.SizeHistory.Cause;
+import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -115,25 +118,40 @@ final class Autoscaler {
         Overloads overloads = loads.overloads();
         rates.keySet().removeIf(overloads::showsAMove);
         boolean areMostSettled = loads.areMostSettled(candidates.active());
-        if (overloads.isRescueDue(context.nanos(), areMostSettled, rates, loads.isAnyOverloadedByOneKey())) {
-            if (!relieve(overloads.evidenceOutsideMoves())) {
-                overloads.postponeRescue(context.nanos());
+        if (cutOutHotKeys()) {
+            return;
+        }
+        Map<Term, Duration> due = overloads.takeDueRescues(context.nanos(), areMostSettled, rates);
+        if (!due.isEmpty()) {
+            if (!relieve(due, plans::movesAnything)) {
+                overloads.postponeRescue(context.nanos(), due.keySet());
             }
         } else if (areMostSettled && overloads.isThereRoom(rates) && hotSpots.isDue(context.nanos(), rates)) {
-            if (!relieve(hotSpots.evidence())) {
+            if (!relieve(hotSpots.evidence(), plans::movesAnything)) {
                 hotSpots.postpone(context.nanos());
             }
         }
     }
 
+    /** This needs no evidence and no pause, since a cut moves no bytes, and a key that has its own range is not cut out again. */
+    private boolean cutOutHotKeys() {
+        Map<Range, Term> keys = loads.keysInTheWay();
+        Map<Term, Duration> evidence = new TreeMap<>();
+        keys.values().forEach(worker -> evidence.put(worker, Duration.ZERO));
+        return !keys.isEmpty()
+                && relieve(
+                        evidence,
+                        change -> change.layout().stream().map(Placement::range).anyMatch(keys::containsKey));
+    }
+
     /** Returns whether a plan is on its way. */
-    private boolean relieve(Map<Term, Duration> evidence) {
+    private boolean relieve(Map<Term, Duration> evidence, Predicate<Proposal.Change> helps) {
         return plans.enactWhenIntroduced(() -> Optional.of(candidates.staying())
                 .filter(workers ->
                         !workers.isEmpty() && workers.equals(candidates.active()) && !candidates.hasOrphans())
                 .map(workers -> plans.proposer()
                         .relieve(loads.overloads().room().match(context.nanos(), evidence, ableToTake(workers))))
-                .filter(plans::movesAnything));
+                .filter(helps));
     }
 
     private Set<Term> ableToTake(List<Term> workers) {

@@ -4,6 +4,7 @@ import dev.tidewater.engine.controller.autoscale.Overloads;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
+import dev.tidewater.engine.controller.log.LastRanges;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.Placement;
@@ -13,13 +14,17 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The current ranges with their load and size: as reported, or else as last known or as inherited. */
@@ -40,6 +45,37 @@ final class Holdings {
     /** With the load that they have had for minutes, so that a passing burst skews no plan. */
     List<Holding> current() {
         return current(loads.history()::lasting);
+    }
+
+    /**
+     * As {@link #current}, but what these workers were gaining when they failed counts as theirs too, after any real copy. So the move
+     * goes on, and they are not left short of their share. One that had nothing else has no claim.
+     */
+    List<Holding> forReturnOf(Set<Term> returned) {
+        Map<Integer, List<Holding.Copy>> gaining = new HashMap<>();
+        for (Term worker : new TreeSet<>(returned)) {
+            List<LastRanges.Held> last =
+                    state.lastRanges().of(state.member(worker).id());
+            if (!last.stream().allMatch(LastRanges.Held::wasArriving)) {
+                last.stream()
+                        .filter(held -> held.wasArriving() && !held.wasHandedOver())
+                        .map(LastRanges.Held::range)
+                        .forEach(range -> gaining.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
+                                .add(new Holding.Copy(range.slice(), worker)));
+            }
+        }
+        return current().stream()
+                .map(holding -> holding.withCopiesAmong(
+                        gaining.getOrDefault(holding.range().partition(), List.of())))
+                .toList();
+    }
+
+    /** The ranges of single keys that need them no more. */
+    Set<Range> cooledKeys() {
+        return state.epochStates().stream()
+                .filter(epochState -> epochState.isCurrent() && loads.hasCooled(epochState))
+                .map(EpochState::range)
+                .collect(Collectors.toSet());
     }
 
     /** With the load of the last seconds, for a plan that is made because of that. */

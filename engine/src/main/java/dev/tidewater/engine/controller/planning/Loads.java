@@ -5,6 +5,7 @@ import dev.tidewater.engine.controller.autoscale.WorkloadMeter;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.placement.HotKeyRanges;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
@@ -39,6 +40,7 @@ final class Loads {
     private final LoadHistory history;
     private final LoadHistory arrivals;
     private final Overloads overloads = new Overloads();
+    private Map<Range, Term> keysInTheWay = Map.of();
     private long usualNanos;
 
     Loads(LeaderContext context, HeartbeatTracker heartbeats) {
@@ -80,6 +82,7 @@ final class Loads {
                             .or(() -> byCallsMade(epochState)));
         }
         arrivals.record(context.nanos(), arriving, false);
+        keysInTheWay = findKeysInTheWay(current, demands.size());
         history.record(context.nanos(), measured, isSettled() || !isOverloaded());
     }
 
@@ -118,7 +121,7 @@ final class Loads {
 
     /** What to multiply loads by for the planner. */
     double scale() {
-        return isOverloaded() ? Math.max(1, usualNanos / DEAREST_UNIT_NANOS) : 1;
+        return isOverloaded() || !keysInTheWay.isEmpty() ? Math.max(1, usualNanos / DEAREST_UNIT_NANOS) : 1;
     }
 
     /** The load that arrives for each worker. */
@@ -131,17 +134,52 @@ final class Loads {
         return loads;
     }
 
-    /** Whether one key has most of the load of a worker that is behind, and has no part in a move. */
-    boolean isAnyOverloadedByOneKey() {
-        return overloads.workers().stream()
-                .filter(worker -> !overloads.showsAMove(worker))
-                .anyMatch(worker -> {
-                    double total =
-                            rangesOf(worker).mapToDouble(RangeLoad::total).sum();
-                    return rangesOf(worker)
-                            .flatMap(load -> load.hotKeys().values().stream())
-                            .anyMatch(key -> key > total / 2);
-                });
+    /** The very hot keys that share a range which is behind, each as the range that it should have, and with its worker. */
+    Map<Range, Term> keysInTheWay() {
+        return keysInTheWay;
+    }
+
+    private Map<Range, Term> findKeysInTheWay(List<EpochState> current, int workers) {
+        Map<Range, Term> keys = new TreeMap<>();
+        List<EpochState> behind = current.stream()
+                .filter(epochState ->
+                        demandOf(epochState).filter(Loads::isAReadingBehind).isPresent() && lacksOnlyTime(epochState))
+                .toList();
+        if (behind.isEmpty()) {
+            return keys;
+        }
+        double total = current.stream()
+                .flatMap(it -> arriving(it.range()).stream())
+                .mapToDouble(RangeLoad::total)
+                .sum();
+        for (EpochState epochState : behind) {
+            int partition = epochState.range().partition();
+            arriving(epochState.range())
+                    .ifPresent(load -> load.hotKeys().forEach((hash, calls) -> {
+                        if (HotKeyRanges.isVeryHot(calls, total, workers)) {
+                            keys.put(new Range(partition, narrowestAround(partition, hash)), epochState.owner());
+                        }
+                    }));
+        }
+        return keys;
+    }
+
+    /** Whether more calls wait than it makes between two readings. */
+    private static boolean isAReadingBehind(Demand demand) {
+        return 60 * demand.backlog() > INTERVAL.toSeconds() * demand.allCallsPerMinute();
+    }
+
+    /** Whether it is the range of one key, which has caught up and is hot no more. */
+    boolean hasCooled(EpochState epochState) {
+        return epochState.range().slice().width() == 1
+                && heartbeats.hasLanded(epochState)
+                && demandOf(epochState)
+                        .filter(demand -> demand.hotKeys().isEmpty() && demand.backlog() == 0)
+                        .isPresent()
+                && heartbeats
+                        .statusOf(epochState)
+                        .filter(status -> status.problem().isEmpty() && !status.isStalled())
+                        .isPresent();
     }
 
     /** The narrowest range that a key can have. */

@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.DiskRoom;
 import dev.tidewater.engine.controller.placement.Families;
 import dev.tidewater.engine.controller.placement.Holding;
+import dev.tidewater.engine.controller.placement.HotKeyRanges;
 import dev.tidewater.engine.controller.placement.Interleaving;
 import dev.tidewater.engine.controller.placement.KeyGroupAlignment;
 import dev.tidewater.engine.controller.placement.NeededMoves;
@@ -179,7 +180,7 @@ final class Proposer {
 
     private List<Placement> sentHome(List<Term> workers, Set<Term> returned) {
         return grained(new Interleaving(state.layout().ids())
-                .plan(holdings.current(), current -> Planner.sendHome(current, workers, returned)));
+                .plan(holdings.forReturnOf(returned), current -> Planner.sendHome(current, workers, returned)));
     }
 
     private static Map<Term, Long> hashesByOwner(List<Placement> layout) {
@@ -197,7 +198,13 @@ final class Proposer {
             List<Holding> arriving = holdings.withArrivingLoad();
             Set<Term> busy = new HashSet<>(workers);
             busy.removeAll(match.takers());
-            return withinDisks(arriving, workers, Relief.plan(arriving, workers, budget.ofEach(match.givers()), busy));
+            List<Placement> relieved = Relief.plan(arriving, workers, budget.ofEach(match.givers()), busy);
+            return withinDisks(
+                    arriving,
+                    workers,
+                    relieved.stream().allMatch(holdings::has)
+                            ? relieved
+                            : HotKeyRanges.putBack(holdings.cooledKeys(), relieved));
         });
         return new Proposal.Change("spread hot ranges", candidates.wanted(), workers, List.of(), layout);
     }

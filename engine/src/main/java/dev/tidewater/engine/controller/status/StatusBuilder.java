@@ -208,7 +208,8 @@ public final class StatusBuilder {
                 List.copyOf(state.history()),
                 unowned,
                 state.remedies().skipped(),
-                Optional.of(features.get()));
+                Optional.of(features.get()),
+                trends.hotKeys());
     }
 
     private JobStatus.Stage stageOf(int number) {

@@ -78,7 +78,7 @@ final class Trends {
                 latest.entrySet().stream()
                         .map(heard -> paceOf(heard.getKey(), heard.getValue().vitals()))
                         .toList(),
-                hotKeys(),
+                status.hotKeys(),
                 List.copyOf(rejects.reversed()),
                 after(now - lastMillis, seconds),
                 after(now - lastMillis, minutes),
@@ -86,7 +86,7 @@ final class Trends {
     }
 
     /** For a few seconds after a move, both owners name a key. */
-    private List<Vitals.HotKey> hotKeys() {
+    List<Vitals.HotKey> hotKeys() {
         Set<Map.Entry<Integer, String>> seen = new HashSet<>();
         return latest.values().stream()
                 .flatMap(heard -> heard.vitals().hotKeys().stream())

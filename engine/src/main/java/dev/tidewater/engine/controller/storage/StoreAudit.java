@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares the store with what the job needs of it. A listing counts as clean if it has the job's marker and every run of every
- * root at its full length. Only then is garbage collected, and only then is the marker replaced, so a leader with an incomplete
+ * root at its full length. Only then is garbage collected, and only if all roots were known is the marker replaced, so a leader with an incomplete
  * copy of the store never makes that copy the job's. Runs that are lacking are named to the workers, which upload them again.
  */
 public final class StoreAudit {
@@ -89,11 +89,12 @@ public final class StoreAudit {
     }
 
     /**
-     * @param roots as they were before the listing began, so that all their runs must be in it
+     * @param job its roots as they were before the listing began, so that all their runs must be in it
      * @param parts the same for the savepoint that is being copied, if one is
      * @param then is given the names of the job's objects, if the listing is clean
      */
-    public void run(List<Checkpoint> roots, List<Checkpoint> parts, Consumer<Optional<Set<String>>> then) {
+    public void run(Roots job, List<Checkpoint> parts, Consumer<Optional<Set<String>>> then) {
+        List<Checkpoint> roots = job.known();
         List<Checkpoint> needed = Stream.concat(roots.stream(), Preloads.asRoots(state.layout()).stream())
                 .toList();
         long wrongReportsBefore = wrongReports;
@@ -141,7 +142,7 @@ public final class StoreAudit {
             // for lost.
             context.decisions().whenConfirmed(() -> {
                 note(found);
-                wrongReportsAudited = wrongReportsBefore;
+                wrongReportsAudited = job.areComplete() ? wrongReportsBefore : wrongReportsAudited;
                 if (shared || !found.isEmpty()) {
                     ScrubStatus scrub = scrubStatus();
                     audience.forEach(member -> tell(member, found, scrub, sightings));
@@ -157,7 +158,9 @@ public final class StoreAudit {
                 return;
             }
             Set<String> own = objects.subMap(prefix, prefix + '~').keySet();
-            markers.advance(own);
+            if (job.areComplete()) {
+                markers.advance(own);
+            }
             then.accept(Optional.of(own));
         });
     }

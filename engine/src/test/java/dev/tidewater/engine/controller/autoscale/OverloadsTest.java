@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Demand;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +22,24 @@ class OverloadsTest {
     @Test
     void aWorkerThatFallsBehindIsRescuedWithinSecondsAndThenEverLessOften() {
         assertThat(secondsOfRescues(demand(1500, 5000), demand(500, 0), 0)).containsExactly(4, 14, 54, 214);
+    }
+
+    @Test
+    void aWorkerDoesNotWaitForTheRescuesThatAnotherHasHad() {
+        Overloads overloads = new Overloads();
+        List<Integer> seconds = new ArrayList<>();
+        for (int at = 0; at < 110; at++) {
+            Term heavy = at < 100 ? FIRST : SECOND;
+            Term light = at < 100 ? SECOND : FIRST;
+            long nanos = Duration.ofSeconds(at).toNanos();
+            overloads.observe(nanos, Map.of(heavy, List.of(demand(1500, 5000)), light, List.of(demand(500, 0))));
+            if (overloads
+                    .takeDueRescues(nanos, true, Map.of(heavy, 1500L, light, 500L))
+                    .containsKey(SECOND)) {
+                seconds.add(at);
+            }
+        }
+        assertThat(seconds).containsExactly(104);
     }
 
     @Test
@@ -89,7 +108,9 @@ class OverloadsTest {
                 .filter(at -> {
                     long nanos = Duration.ofSeconds(at).toNanos();
                     overloads.observe(nanos, Map.of(FIRST, List.of(first), SECOND, List.of(second)));
-                    return overloads.isRescueDue(nanos, at >= settledFrom, loads, false);
+                    return !overloads
+                            .takeDueRescues(nanos, at >= settledFrom, loads)
+                            .isEmpty();
                 })
                 .boxed()
                 .toList();

@@ -1,0 +1,48 @@
+package dev.tidewater.engine.controller.storage;
+
+import dev.tidewater.engine.protocol.Report;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Which partition each run is of, from the reports that have named it. A run's name does not say, and all its keys are of one. So
+ * this tells which garbage cannot be in the lineage of an epoch that is {@linkplain Roots#unheard unheard}.
+ */
+public final class RunPartitions {
+    private final Map<String, Integer> byName = new HashMap<>();
+
+    private boolean isNeeded = true;
+
+    public void onReport(Report report) {
+        if (isNeeded) {
+            report.restatement()
+                    .checkpoints()
+                    .forEach(checkpoint -> checkpoint
+                            .layers()
+                            .forEach(layer -> byName.put(
+                                    layer.run().name(), checkpoint.range().partition())));
+        }
+    }
+
+    public void onSweep(Roots roots) {
+        isNeeded = !roots.areComplete();
+        if (!isNeeded) {
+            byName.clear();
+        }
+    }
+
+    public void onDeleted(List<String> names) {
+        names.forEach(byName::remove);
+    }
+
+    /** The runs that no unheard epoch can name. */
+    public Predicate<String> beyondTheUnheard(Roots roots) {
+        Set<Integer> held =
+                roots.unheard().stream().map(epoch -> epoch.range().partition()).collect(Collectors.toSet());
+        return name -> held.isEmpty() || (byName.containsKey(name) && !held.contains(byName.get(name)));
+    }
+}
