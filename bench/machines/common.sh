@@ -3,7 +3,7 @@
 home=$(cd "$(dirname "$0")" && pwd)
 
 # shellcheck disable=SC2034 # the scripts that source this use it
-FAULTS='kill|restart|pause|cut'
+FAULTS='kill|lose|restart|pause|cut'
 
 say() { echo "$(date -u +%T.%3N) $*"; }
 

@@ -91,6 +91,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--charge", description = "With --fleet: a controller's processor time passes as simulated time.")
     private boolean charge;
 
+@Option(names = "--files", paramLabel = "N", description = "With --fleet: the controllers hear of so many more files of 128 MiB in each partition (default: none).")
+private int files;
+
     @Override
     public Integer call() {
         if (trace && seed == null) {
@@ -102,11 +105,13 @@ public final class SimulateCommand implements Callable<Integer> {
         if (fleet != null && (fleet < 2 || trace)) {
             throw new ParameterException(spec.commandLine(), "--fleet needs at least 2 workers, and has no --trace");
         }
-        if (fleet == null && (steps != null || charge)) {
-            throw new ParameterException(spec.commandLine(), "only --fleet has --steps and --charge");
+        if (fleet == null && (steps != null || charge || files != 0)) {
+            throw new ParameterException(spec.commandLine(), "only --fleet has --steps, --charge and --files");
         }
-        if (steps != null
-                && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEAK).contains(steps.getFirst()))) {
+        if (files < 0) {
+throw new ParameterException(spec.commandLine(), "--files cannot be negative");
+}
+if (steps != null && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEAK).contains(steps.getFirst()))) {
             throw new ParameterException(
                     spec.commandLine(), "--steps must begin with USUAL or PEAK, which start the job");
         }
@@ -127,7 +132,7 @@ public final class SimulateCommand implements Callable<Integer> {
         out.println(FleetStage.HEADER);
         try {
             new FleetSimulation(peak, seed != null ? seed : from, charge, stage -> out.println(stage.row()))
-                    .run(steps != null ? steps : FleetStep.DEFAULT);
+                    .withFiles(files).run(steps != null ? steps : FleetStep.DEFAULT);
         } catch (Violation e) {
             out.println("FAILED: " + e.getMessage());
             return false;

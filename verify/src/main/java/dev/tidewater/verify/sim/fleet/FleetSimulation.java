@@ -67,7 +67,8 @@ public final class FleetSimulation {
     private final Consumer<FleetStage> onStage;
     private final FenceChecker fences;
     private final ResultWaits waits;
-    private boolean sending;
+    private DeepState deepState = new DeepState(0);
+private boolean sending;
     private int size;
     private long plan;
 
@@ -81,7 +82,7 @@ public final class FleetSimulation {
         world.timeline().multiplyStepLimit(Math.ceilDiv(peak, MACHINES_OF_A_SEED));
         traffic = new TrafficCounter(charged);
         waits = new ResultWaits(world.timeline());
-        cluster.tap(traffic::watch);
+        cluster.tap((machine, ports) -> traffic.meter(machine, deepState.around(machine, traffic.count(machine, ports))));
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         operator = new Operator(world, scenario, cluster, Optional::empty);
         ownership = new OwnershipChecker(world.coverage(), _ -> {});
@@ -91,9 +92,8 @@ public final class FleetSimulation {
         readers = new Readers(world, cluster, senders, reads);
         OrderChecker order = new OrderChecker(scenario.outputPartitions());
         fences = new FenceChecker(world.coverage(), ownership);
-        fences.listen(event -> plan =
-                event instanceof ControlEvent.Planned planned ? planned.plan().number() : plan);
-        cluster.kafka().observe(fences);
+        fences.listen(this::onDecision);
+cluster.kafka().observe(fences);
         cluster.kafka()
                 .observe((partition, _, entry) -> LedgerResult.decode(partition, entry)
                         .ifPresent(result -> {
@@ -104,7 +104,21 @@ public final class FleetSimulation {
                         }));
     }
 
-    /** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
+    /** Before it runs: has the controllers take each partition to have so many more files of 128 MiB. */
+public FleetSimulation withFiles(int filesPerPartition) {
+deepState = new DeepState(filesPerPartition);
+return this;
+}
+
+private void onDecision(ControlEvent event) {
+if (event instanceof ControlEvent.Planned planned) {
+plan = planned.plan().number();
+} else if (event instanceof ControlEvent.Created created) {
+deepState.onCreated(created.layout().instance());
+}
+}
+
+/** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
     public void run(List<FleetStep> steps) {
         int machines = scenario.workers() + scenario.spares();
         // Once the job exists, a trim of what it has not read would rightly block it.

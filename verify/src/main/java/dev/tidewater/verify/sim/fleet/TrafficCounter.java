@@ -43,8 +43,7 @@ final class TrafficCounter {
         this.charged = charged;
     }
 
-    Ports watch(Machine machine, Ports ports) {
-        Ports counted = count(machine, ports);
+    Ports meter(Machine machine, Ports counted) {
         return machine.workerId() != null
                 ? counted
                 : new ControllerThread(machine.loop(), charged, nanos -> onStep(countOf(machine), nanos))
@@ -56,7 +55,7 @@ final class TrafficCounter {
         count.longestStepNanos = Math.max(count.longestStepNanos, nanos);
     }
 
-    private Ports count(Machine machine, Ports ports) {
+    Ports count(Machine machine, Ports ports) {
         Log log = Spy.on(Log.class, ports.log(), (call, arguments) -> {
             Count count = countOf(machine);
             count.kafkaCalls++;
