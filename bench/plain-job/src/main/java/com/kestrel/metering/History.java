@@ -19,16 +19,26 @@ public final class History implements StateGenerator {
         long seed = arguments.integer("seed");
         long slots = arguments.integer("slots");
         long firstSlot = arguments.integer("first-slot");
+        boolean isSparse = arguments.flag("sparse", false);
         for (long next = 0; next < meters && slots > 0; next++) {
             long number = next;
             String id = String.format(Locale.ROOT, "m%08d", number);
-            savepoint.write("readings", id, state -> write(state, seed, number, firstSlot, slots));
+            savepoint.write("readings", id, state -> write(state, seed, number, firstSlot, slots, isSparse));
         }
     }
 
-    private static void write(KeyWriter state, long seed, long number, long firstSlot, long slots) {
+    /** Half of the first day, half of the day a week before the end, and the last day. */
+    private static boolean isNearLiveReads(long index) {
+        long day = index / DAY;
+        return day == 34 || ((day == 0 || day == 28) && index % DAY < DAY / 2);
+    }
+
+    private static void write(KeyWriter state, long seed, long number, long firstSlot, long slots, boolean isSparse) {
         Meter meter = new Meter();
         for (long index = 0; index < slots; index++) {
+            if (isSparse && !isNearLiveReads(index)) {
+                continue;
+            }
             if (index % DAY == 0) {
                 meter.events++;
                 meter.digest = mix(meter.digest, (firstSlot + index) * SLOT_MILLIS);

@@ -234,7 +234,10 @@ final class Tidewater implements Engine, Operations {
         status().active().forEach(worker -> bytesNow.put(worker.id(), worker.bytes()));
         // The worst one to lose: the source of most of a move, or else the owner of most state.
         return status().plan().finished() || beforeRescale.isEmpty()
-                ? Collections.max(status().active(), Comparator.comparingLong(Worker::bytes))
+                ? status().active().stream()
+                        .filter(worker -> !failed.contains(worker.id()))
+                        .max(Comparator.comparingLong(Worker::bytes))
+                        .orElseThrow()
                 : Collections.max(
                         beforeRescale,
                         Comparator.comparingLong(worker -> worker.bytes() - bytesNow.getOrDefault(worker.id(), 0L)));
@@ -263,14 +266,17 @@ final class Tidewater implements Engine, Operations {
         }
         Status now = status();
         List<Worker> active = now.active();
+        // After a failure, more workers or fewer may share the job until its state has landed.
+        boolean isAtSize =
+                active.size() == Math.min(wantedWorkers, now.everyone().size());
         boolean carrying = now.running()
                 && now.plan().number() >= plan
-                && active.size() == Math.min(wantedWorkers, now.everyone().size())
+                && (!failed.isEmpty() || isAtSize)
                 && active.stream().noneMatch(worker -> failed.contains(worker.id()))
                 && active.stream()
                         .flatMap(worker -> worker.ranges().stream())
                         .noneMatch(range -> range.phase().equals("waiting"));
-        boolean finished = carrying && now.plan().finished() && releasedHaveExited(now);
+        boolean finished = carrying && isAtSize && now.plan().finished() && releasedHaveExited(now);
         return new Progress(active.size(), carrying, finished, now.plan().bytesLeft(), counters(), now.problems());
     }
 

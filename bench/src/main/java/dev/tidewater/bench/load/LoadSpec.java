@@ -2,11 +2,13 @@ package dev.tidewater.bench.load;
 
 import dev.tidewater.bench.oracle.History;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * What a load is made of. All shards of a run must agree on the seed, the meters, the slots and the traffic.
  *
+ * @param isSparse see {@link History}
  * @param imported whether the job has the history already, but for its aged days
  * @param agedDays how many of the history's last days are sent to all meters a day at a time
  * @param lanes pairs of a sender and a receiver thread
@@ -16,6 +18,7 @@ public record LoadSpec(
         long seed,
         int meters,
         int historySlots,
+        boolean isSparse,
         boolean imported,
         int agedDays,
         Traffic traffic,
@@ -25,11 +28,15 @@ public record LoadSpec(
 
     /** What the metering job's own generator needs, to make the history that the oracle expects. */
     public List<String> generatorArguments() {
-        return List.of(
+        List<String> arguments = new ArrayList<>(List.of(
                 "seed=" + seed,
                 "meters=" + meters,
-                "slots=" + Math.min(historySlots, freshDays() * History.DAY_SLOTS),
-                "first-slot=" + history().firstSlot());
+                "slots=" + history().endOf(freshDays()),
+                "first-slot=" + history().firstSlot()));
+        if (isSparse) {
+            arguments.add("sparse=true");
+        }
+        return arguments;
     }
 
     /** The days before the aged ones, which a meter gets all at once. */
@@ -38,6 +45,6 @@ public record LoadSpec(
     }
 
     History history() {
-        return new History(seed, MeterClock.FIRST_LIVE_SLOT - historySlots, historySlots);
+        return new History(seed, MeterClock.FIRST_LIVE_SLOT - historySlots, historySlots, isSparse);
     }
 }

@@ -3,8 +3,13 @@ package dev.tidewater.bench.oracle;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
-/** Every meter's stored load profile: {@code slots} quarter hours from {@code firstSlot}, a function of the seed. */
-public record History(long seed, long firstSlot, int slots) {
+/**
+ * Every meter's stored load profile: {@code slots} quarter hours from {@code firstSlot}, a function of the seed.
+ *
+ * @param isSparse whether it has only what live readings look at: half of a full history's first day, half of the day a week
+ *     before its end, and its last day
+ */
+public record History(long seed, long firstSlot, int slots, boolean isSparse) {
     public static final long SLOT_MILLIS = 900_000;
     public static final int DAY_SLOTS = 96;
     public static final int KEPT_SLOTS = 3360;
@@ -12,14 +17,42 @@ public record History(long seed, long firstSlot, int slots) {
     private static final int MIN_WH = 100;
     private static final int MAX_WH = 500;
 
+    private static final int[] SPARSE_STARTS = {0, KEPT_SLOTS - 7 * DAY_SLOTS, KEPT_SLOTS - DAY_SLOTS};
+
+    public History(long seed, long firstSlot, int slots) {
+        this(seed, firstSlot, slots, false);
+    }
+
     /** How many profiles carry one meter's history. */
     public int days() {
-        return Math.ceilDiv(slots, DAY_SLOTS);
+        return isSparse ? SPARSE_STARTS.length : Math.ceilDiv(slots, DAY_SLOTS);
+    }
+
+    /** The index that follows the last slot of so many profiles. */
+    public int endOf(int days) {
+        if (days == 0) {
+            return 0;
+        }
+        boolean isHalf = isSparse && days < days();
+        return Math.min(slots, startOf(days - 1) + (isHalf ? DAY_SLOTS / 2 : DAY_SLOTS));
+    }
+
+    private int startOf(int day) {
+        return isSparse ? SPARSE_STARTS[day] : day * DAY_SLOTS;
+    }
+
+    boolean has(int index) {
+        for (int day = 0; isSparse && day < days(); day++) {
+            if (index < endOf(day + 1)) {
+                return index >= startOf(day);
+            }
+        }
+        return true;
     }
 
     public Event.Profile profile(int meter, int day) {
-        int first = day * DAY_SLOTS;
-        int[] energies = new int[Math.min(DAY_SLOTS, slots - first)];
+        int first = startOf(day);
+        int[] energies = new int[endOf(day + 1) - first];
         for (int i = 0; i < energies.length; i++) {
             energies[i] = wh(meter, first + i);
         }
@@ -48,12 +81,13 @@ public record History(long seed, long firstSlot, int slots) {
     private void replay(int meter, int fromIndex, int untilIndex, LongConsumer seals) {
         long digest = 0;
         for (int index = 0; index < untilIndex; index++) {
-            if (index % DAY_SLOTS == 0) {
+            boolean isKept = has(index);
+            if (isKept && index % DAY_SLOTS == 0) {
                 digest = Mix.mix(digest, startMillis(index));
             }
-            digest = Mix.mix(digest, wh(meter, index));
+            digest = isKept ? Mix.mix(digest, wh(meter, index)) : digest;
             if (index >= fromIndex) {
-                seals.accept(Mix.mix(0, digest));
+                seals.accept(isKept ? Mix.mix(0, digest) : 0);
             }
         }
     }

@@ -88,7 +88,7 @@ public final class Meter {
         for (int wh : profile.wh()) {
             boolean kept = count(slot, wh);
             if (ofHistory) {
-                slots.loadNextOfHistory();
+                slots.loadHistoryThrough(slot);
             } else if (kept) {
                 slots.add(slot, wh, digest);
             }

@@ -1,6 +1,7 @@
 package dev.tidewater.bench.oracle;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** One meter's slots: the part of its history that is loaded, and what was written over it. It forgets nothing. */
@@ -25,14 +26,14 @@ final class Slots {
     }
 
     Event.Profile historyDay(int day) {
-        if (written.length > 0 || loaded != day * History.DAY_SLOTS) {
+        if (written.length > 0 || loaded != history.endOf(day)) {
             throw new IllegalStateException("day " + day + " of meter " + meter + "'s history is out of turn");
         }
         return history.profile(meter, day);
     }
 
-    void loadNextOfHistory() {
-        loaded++;
+    void loadHistoryThrough(long slot) {
+        loaded = index(slot) + 1;
     }
 
     long wh(long slot) {
@@ -55,7 +56,7 @@ final class Slots {
 
     Notice bill(long event, long oldestKept, long monthWh) {
         int from = Math.clamp(oldestKept - history.firstSlot(), 0, loaded);
-        long count = (long) loaded - from;
+        long count = IntStream.range(from, loaded).filter(history::has).count();
         long seal = history.xorOfSeals(meter, from, loaded);
         for (int entry = 0; entry < written.length; entry += ENTRY) {
             long slot = written[entry + SLOT];
@@ -98,7 +99,7 @@ final class Slots {
     }
 
     private boolean inHistory(long slot) {
-        return slot >= history.firstSlot() && slot < history.firstSlot() + loaded;
+        return slot >= history.firstSlot() && slot < history.firstSlot() + loaded && history.has(index(slot));
     }
 
     private int index(long slot) {

@@ -86,9 +86,19 @@ public final class Figures {
                     recording.sum(List.of(failover)).millisAt(100),
                     "ms",
                     "");
+            add("caught up after", secondsToCatchUp(failover), "s", "from then on each second's p99 is under 500 ms");
         }
         addCost(steady.cost(), calm.latencies().getTotalCount() * steady.cost().seconds() / steady.seconds());
         add("sender lag", all.senderLagMicros() / 1000.0, "ms", "at worst; it counts as latency");
+    }
+
+    private long secondsToCatchUp(Stretch stretch) {
+        return recording
+                .secondsOf(stretch)
+                .filter(second -> second.millisAt(99) >= PROMISE_MILLIS)
+                .mapToLong(second -> second.epochSecond() + 1 - stretch.fromSecond())
+                .max()
+                .orElse(0);
     }
 
     private void addFaults(Stretch steady, double steadyP99) {

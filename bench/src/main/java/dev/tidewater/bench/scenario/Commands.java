@@ -27,6 +27,7 @@ public final class Commands {
                         new Everyday.Share(),
                         new Throughput(),
                         new Failover(),
+                        new LostDisk(),
                         new GrowShrinkKill(),
                         new Everyday.HotMeters(),
                         new QuarterHour(),

@@ -29,6 +29,7 @@ final class Options {
     static final List<String> ONLY_FOR_METERING = List.of(
             "--meters",
             "--history",
+            "--sparse",
             "--import",
             "--aged-days",
             "--jar",
@@ -53,6 +54,16 @@ final class Options {
             defaultValue = "3360",
             description = "Quarter hours of history a meter; 24 is short.")
     int historySlots;
+
+    // Makes a meter 3 KB in place of 50, with the same reads for each live event. Off by default, since bills and
+    // copies are then 17 times too cheap. Turn it on for many meters on a small disk. See
+    // journal/decisions/lost-disks.md.
+    @Option(
+            names = "--sparse",
+            negatable = true,
+            fallbackValue = "true",
+            description = "Of a full history, keep only the 192 slots near those that live readings look at.")
+    boolean sparse;
 
     // Loads the history sooner: live traffic began after 166 s and not 573 s, in single runs on a busy machine. Off
     // by default, since the job then starts from a savepoint with a cold cache, and not from its own input. Turn it
@@ -276,6 +287,7 @@ final class Options {
     void validateMetering() {
         require(meters > 0 && meters <= MeterKeys.MAX_METERS, "--meters must be from 1 to " + MeterKeys.MAX_METERS);
         require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
+        require(!sparse || historySlots == History.KEPT_SLOTS, "--sparse cannot go with a shorter --history");
         require(agedDays >= 0, "--aged-days must not be negative");
         jars.forEach(jar -> require(Files.isRegularFile(jar), "there is no jar at " + jar));
         require(
@@ -303,7 +315,8 @@ final class Options {
 
     LoadSpec load() {
         int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
-        return new LoadSpec(seed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger);
+        return new LoadSpec(
+                seed, meters, historySlots, sparse, importHistory, agedDays, traffic, shard, laneCount, linger);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {

@@ -67,7 +67,8 @@ abstract class Scenario implements Callable<Integer> {
     /** For the title. */
     String sizes() {
         return Words.format(
-                "%,d meters of %,d slots, %s traffic", options.meters, options.historySlots, options.traffic);
+                "%,d meters of %,d slots%s, %s traffic",
+                options.meters, options.historySlots, options.sparse ? " (a sparse stand-in)" : "", options.traffic);
     }
 
     Workload connect(Engine engine) throws InterruptedException {

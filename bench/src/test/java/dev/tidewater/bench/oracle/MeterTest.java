@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MeterTest {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -45,9 +45,9 @@ class MeterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {24, 100, 3360})
-    void aDerivedHistoryBehavesLikeTheSameProfilesStored(int slots) {
-        History history = new History(7, 2_000_000 - slots, slots);
+    @CsvSource({"24, false", "100, false", "3360, false", "3360, true"})
+    void aDerivedHistoryBehavesLikeTheSameProfilesStored(int slots, boolean isSparse) {
+        History history = new History(7, 2_000_000 - slots, slots, isSparse);
         Meter derived = new Meter(history, 42);
         Meter stored = new Meter(history, 42);
         for (int day = 0; day < history.days(); day++) {

@@ -20,6 +20,7 @@ public final class MadeUpHistory implements StateGenerator {
         long seed = arguments.integer("seed", 1);
         long slots = arguments.integer("slots", Slot.PER_MONTH);
         long firstSlot = arguments.integer("first-slot");
+        boolean isSparse = arguments.flag("sparse", false);
         if (slots < 0 || slots > Slot.PER_MONTH) {
             throw new IllegalArgumentException("a meter keeps from 0 to " + Slot.PER_MONTH + " slots, not " + slots);
         }
@@ -28,13 +29,22 @@ public final class MadeUpHistory implements StateGenerator {
             savepoint.write(
                     "readings",
                     String.format(Locale.ROOT, "m%08d", number),
-                    state -> write(state, seed, number, firstSlot, slots));
+                    state -> write(state, seed, number, firstSlot, slots, isSparse));
         }
     }
 
-    private static void write(KeyWriter state, long seed, long number, long firstSlot, long slots) {
+    /** Half of the first day, half of the day a week before the end, and the last day. */
+    private static boolean isNearLiveReads(long index) {
+        long day = index / Slot.PER_DAY;
+        return day == 34 || ((day == 0 || day == 28) && index % Slot.PER_DAY < Slot.PER_DAY / 2);
+    }
+
+    private static void write(KeyWriter state, long seed, long number, long firstSlot, long slots, boolean isSparse) {
         Meter meter = new Meter();
         for (long index = 0; index < slots; index++) {
+            if (isSparse && !isNearLiveReads(index)) {
+                continue;
+            }
             if (index % Slot.PER_DAY == 0) {
                 meter.events++;
                 meter.absorb((firstSlot + index) * Slot.MILLIS);
