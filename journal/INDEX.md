@@ -76,6 +76,7 @@
 - [Ownership first, state later: lazy post-copy](decisions/lazy-post-copy.md)
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
+- [A worker with a million keys loses its disk](decisions/lost-disks.md)
 - [Metering's JSON: what is written by hand](decisions/metering-json.md)
 - [What a miss costs](decisions/misses.md)
 - [Model checking the protocol](decisions/model-checking.md)

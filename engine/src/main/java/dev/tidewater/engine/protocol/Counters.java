@@ -14,6 +14,8 @@ import java.util.List;
  * @param stoppingMisses the misses for which a whole range had to wait
  * @param diskCapacityBytes how much state its disk can hold; zero if that is not known
  * @param storeOnlyBytes the state for which its disk has no room
+ * @param rangesLackingWorkingSet those whose saved working set is missing, or lacks many of the keys in use
+ * @param unsavedKeys keys in use that no saved working set has yet
  */
 public record Counters(
         @Field(1) long events,
@@ -31,8 +33,10 @@ public record Counters(
         @Field(13) List<Late> late,
         @Field(value = 280, optional = true) long stoppingMisses,
         @Field(value = 331, optional = true) long diskCapacityBytes,
-        @Field(value = 332, optional = true) long storeOnlyBytes) {
-    public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, 0, 0);
+        @Field(value = 332, optional = true) long storeOnlyBytes,
+        @Field(value = 1030, optional = true) long rangesLackingWorkingSet,
+        @Field(value = 1031, optional = true) long unsavedKeys) {
+    public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, 0, 0, 0, 0);
 
     /** How many events a stage has sent to its topic for late ones. */
     public record Late(@Field(1) String stage, @Field(2) long events) {}

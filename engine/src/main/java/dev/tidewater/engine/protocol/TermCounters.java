@@ -17,6 +17,8 @@ public final class TermCounters {
     public long commitsBeforeLanding;
     public long movedBytes;
     public long twinReads;
+    public long rangesLackingWorkingSet;
+    public long unsavedKeys;
 
     /** The job's own metrics, as the calls of the next commit have changed them. */
     public final MetricChanges draftMetrics = new MetricChanges();
@@ -49,6 +51,8 @@ public final class TermCounters {
                         .toList(),
                 stoppingMisses,
                 diskCapacityBytes,
-                storeOnlyBytes);
+                storeOnlyBytes,
+                rangesLackingWorkingSet,
+                unsavedKeys);
     }
 }

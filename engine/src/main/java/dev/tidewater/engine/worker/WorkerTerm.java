@@ -216,8 +216,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 link::reportSoon);
         StoreBacklog backlog = new StoreBacklog(termContext, guard::isTroubled);
         this.snapshots = new FlushScheduler(termContext, migration.replay(), ranges.values(), backlog);
-        WorkingSetSaver workingSets =
-                new WorkingSetSaver(ports.loop(), settings, committer, migration.throttle(), ranges);
+        WorkingSetSaver workingSets = new WorkingSetSaver(
+                ports.loop(), settings, committer, migration.throttle(), termContext.counters(), ranges);
         this.departures = new MigrationSource(migration, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(termContext, layout);
         this.cuts = new SavepointHandler(taskContext, ranges);

@@ -74,6 +74,7 @@ final class StatusReport {
         if (status.plan().number() > 0) {
             text.append(progress(status.plan())).append('\n');
         }
+        text.append(workingSets(status));
         if (!status.capacity().policy().equals(Scaling.MANUAL.describe())) {
             text.append(sizing(status.capacity()));
         }
@@ -93,6 +94,16 @@ final class StatusReport {
                 : Words.count(plan.movingRanges(), "range") + " moving, " + Words.bytes(plan.bytesLeft()) + " left of "
                         + Words.bytes(plan.bytesLeft() + plan.bytesLanded());
         return "Plan %d (%s): %s.".formatted(plan.number(), plan.reason(), state);
+    }
+
+    private static String workingSets(Status status) {
+        long ranges = status.workers().stream()
+                .mapToLong(worker -> worker.counters().rangesLackingWorkingSet())
+                .sum();
+        return ranges == 0
+                ? ""
+                : "A failover would be slow for now: the saved working set is missing or incomplete for %s.\n"
+                        .formatted(Words.count(ranges, "range"));
     }
 
     private static String sizing(Capacity capacity) {

@@ -19,6 +19,8 @@ public record WorkerCounters(
         long cacheBytes,
         long diskCapacityBytes,
         long storeOnlyBytes,
+        long rangesLackingWorkingSet,
+        long unsavedKeys,
         long lateEvents) {
     static WorkerCounters of(Counters counters) {
         return new WorkerCounters(
@@ -37,6 +39,8 @@ public record WorkerCounters(
                 counters.cacheBytes(),
                 counters.diskCapacityBytes(),
                 counters.storeOnlyBytes(),
+                counters.rangesLackingWorkingSet(),
+                counters.unsavedKeys(),
                 counters.late().stream().mapToLong(Counters.Late::events).sum());
     }
 }

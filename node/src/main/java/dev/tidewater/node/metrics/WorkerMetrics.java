@@ -65,6 +65,14 @@ final class WorkerMetrics {
                 "store_only_bytes",
                 "State that is read from the store, since the disk has no room for it.",
                 counters.storeOnlyBytes());
+        sheet.gauge(
+                "ranges_lacking_working_set",
+                "Ranges whose saved working set is missing or lacks many keys.",
+                counters.rangesLackingWorkingSet());
+        sheet.gauge(
+                "unsaved_keys",
+                "Keys in use that a failover would read from the store one by one.",
+                counters.unsavedKeys());
     }
 
     private static void writeRanges(List<RangeStatus> all, Sheet sheet) {

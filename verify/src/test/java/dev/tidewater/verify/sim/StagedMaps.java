@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.Network.Lane;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Response;
@@ -126,6 +127,14 @@ abstract class StagedMaps {
                 .filter(machine -> machine.workerId().equals(id))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    Counters countersOfOwner() {
+        return operator.status().orElseThrow().workers().stream()
+                .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
+                .findFirst()
+                .orElseThrow()
+                .counters();
     }
 
     boolean hasLanded() {

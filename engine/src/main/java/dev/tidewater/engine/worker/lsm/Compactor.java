@@ -151,7 +151,7 @@ final class Compactor {
             return List.of();
         }
         if (isOverdue && family == ColumnFamily.ENTRIES && isWorkingSetInTheWay()) {
-            lineage.renewWorkingSet();
+            lineage.dropWorkingSets();
         }
         deadBytes.onPurged();
         return planner().purges(isOverdue).stream().map(this::pieceOf).toList();

@@ -60,7 +60,6 @@ public final class RangeManifest {
     /** While a working set is being saved: the layers that have been added since that began, and will lie above it. */
     private @Nullable List<SstView> aboveNextWorkingSet;
 
-    private boolean wantsWorkingSet;
     private boolean goesBack;
 
     public RangeManifest(Checkpoint start, Admission admission, LocalSstFiles localFiles) {
@@ -100,17 +99,6 @@ public final class RangeManifest {
     /** Fixes the place of the next working set: above all that the lineage has now. */
     public void reserveWorkingSet() {
         aboveNextWorkingSet = new ArrayList<>();
-        wantsWorkingSet = false;
-    }
-
-    /** Whether its working set was dropped only to let a merge pass. */
-    public boolean wantsWorkingSet() {
-        return wantsWorkingSet;
-    }
-
-    void renewWorkingSet() {
-        dropWorkingSets();
-        wantsWorkingSet = true;
     }
 
     public void releaseWorkingSet() {

@@ -40,6 +40,7 @@ public final class RangeState {
     private final class Misses implements PageSource {
         @Override
         public void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then) {
+            loadedKeys += firstTouch ? 1 : 0;
             RangeState.this.load(query, hash, firstTouch, then);
         }
 
@@ -82,6 +83,8 @@ public final class RangeState {
     /** Whether the disk had all its runs at the last tick. Unlike {@link #landed}, a damaged file can take this back. */
     private boolean local;
 
+    private long loadedKeys;
+    private boolean warm;
     private boolean landed;
     private boolean frozen;
     private boolean closed;
@@ -189,6 +192,16 @@ public final class RangeState {
         return landed;
     }
 
+    /** Whether its cache has all that it will get from earlier owners and from their saved working sets. */
+    public boolean isWarm() {
+        return warm;
+    }
+
+    /** How often it has loaded a key of which the cache had nothing. */
+    public long loadedKeys() {
+        return loadedKeys;
+    }
+
     /** Whether its misses have somewhere quick to go. If not, its events are waiting for the transfer, not behind it. */
     private boolean isServed() {
         return local || sources.predecessors().findAny().isPresent();
@@ -290,6 +303,11 @@ public final class RangeState {
             context.throttle().hurryLostWorkingSets();
         }
         restore.startIfReady();
+        if (!warm && workingSet.isDone() && !restore.isPending() && !backend.isTakingUp()) {
+            warm = true;
+            // Any later file is this epoch's own, and has nothing that the cache lacks.
+            restore.stop();
+        }
         retryLoads();
         if (!frozen) {
             if (runs.isStuckOnWorkingSet()) {

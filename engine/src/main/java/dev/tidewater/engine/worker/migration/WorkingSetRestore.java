@@ -47,6 +47,11 @@ final class WorkingSetRestore {
         return phase == Phase.SCANNING;
     }
 
+    /** Whether it has yet to bring keys, as things stand. */
+    boolean isPending() {
+        return isScanning() || !awaitedLayers().isEmpty();
+    }
+
     /** Whether it is waiting for a part of this layer's run. */
     boolean awaits(SstView layer) {
         return awaitedLayers().stream().anyMatch(awaited -> awaited.run().equals(layer.run()));

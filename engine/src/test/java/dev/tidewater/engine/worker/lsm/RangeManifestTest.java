@@ -88,7 +88,6 @@ class RangeManifestTest implements Tasks {
 
         assertThat(merges).as("merges begun").isPositive();
         assertThat(lineage.layers(ColumnFamily.WORKING_SET)).isEmpty();
-        assertThat(lineage.wantsWorkingSet()).isTrue();
     }
 
     @Test
