@@ -465,7 +465,7 @@
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
 - [KN21. A growth during the load of a grown table blocked a new job for good](bugs/bug-KN21-growth-in-a-load.md)
 - [KN23. Four things that are unexplained at size](bugs/bug-KN23-unexplained-at-size.md)
-- [KN24. After an election, a failover waits for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
+- [KN24. After an election, a failover waited for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
 - [KN25. Brokers seemed to use much processor time because clocks were shifted](bugs/bug-KN25-brokers-cpu-with-shifted-clocks.md)
 - [KN26. Ownership did not switch at once](bugs/bug-KN26-turns-put-off-the-switch.md)
 - [KN2a. A backlog does not show that an event's timestamp is too early](bugs/bug-KN2a-arrival-in-a-backlog.md)

@@ -30,4 +30,3 @@ In the first two failovers the term ended 0.23 and 0.38 s after its fence, again
 
 ## What is left
 - The unit of backpressure is the range. One that writes to every partition stops once the stalled one is full.
-- After an election of its journal, a failover still waits for a stalled partition in its [scope](failover-cost.md).

@@ -8,6 +8,8 @@ mtype = {
     commitAfterNote,   // without it: noRepeat
     fenceTheProducer,  // without it: noRepeat
     holdUntilChecked,  // without it: noRepeat
+    holdUnasked,       // without it: noRepeat
+    askUnwritten,      // without it: noRepeat
     findOwnLastCommit, // without it: noRepeat
     askAgain,          // without it: neverSilent
     doubtOldBrokers    // without it: neverSilent
@@ -127,7 +129,16 @@ end:
     :: d_step { mustWait -> sent = output }
     fi;
     // If the output still lacks some of the journal's results, the term may end here. Its successor then holds back its own.
-    d_step { ask(); ended = !reported && !has(holdUntilChecked); check() }
+    if
+    :: d_step { ask(); ended = !reported && !has(holdUntilChecked); check() }
+    // So it may if the output does not answer at all.
+    :: d_step { mustAsk && !reported -> ended = !has(holdUnasked); check() }
+        // A new leader reads the journal from its recovery point, and may find no result for this output there.
+        if
+        :: skip
+        :: d_step { mustAsk = has(askUnwritten); mustAskAgain = mustAskAgain && mustAsk }
+        fi
+    fi;
     refusing = mustAskAgain && has(fenceTheProducer);
     d_step { ask(); ended = ended || !reported; check() }
     // The stamps have grown too old, whether or not it had waited for that.

@@ -92,8 +92,8 @@ public final class Figures {
         add("sender lag", all.senderLagMicros() / 1000.0, "ms", "at worst; it counts as latency");
     }
 
-    private long secondsToCatchUp(Stretch stretch) {
-        return recording
+    private double secondsToCatchUp(Stretch stretch) {
+        return (double) recording
                 .secondsOf(stretch)
                 .filter(second -> second.millisAt(99) >= PROMISE_MILLIS)
                 .mapToLong(second -> second.epochSecond() + 1 - stretch.fromSecond())

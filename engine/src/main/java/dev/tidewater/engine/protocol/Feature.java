@@ -78,6 +78,12 @@ public enum Feature {
     /** A term publishes only to the partitions that the control log allows it, so that its failover need ask no others. */
     OUTPUT_SCOPES(1),
 
+    /**
+     * After an election of its journal, a term ends before every output has said whether commits were lost. An older leader would end the
+     * holds on those to which the journal has no result, without asking them.
+     */
+    UNASKED_OUTPUTS(3),
+
     /** The control log holds a platform's word that a worker's machine is off. */
     GONE_WORKERS(1),
 

@@ -212,7 +212,7 @@ class LostTailsTest extends StagedCounts {
         bringBack.run();
         pass(30);
 
-        assertBlockedUntilAccepted();
+        assertBlockedUntilAccepted(LOST_COMMITS_FOUND_LATE);
     }
 
     @Test
@@ -267,12 +267,29 @@ class LostTailsTest extends StagedCounts {
 
     @Test
     void aFailoverAfterAnElectionThatLostNothingDoesNotWaitForAnOutput() {
-        var _ = restartAfterAnElectionWithTheOutputAway();
+        Runnable bringBack = restartAfterAnElectionWithTheOutputAway();
 
-        KnownBug.expectFailure(
-                "KN24",
-                AWAITED_OUTPUT,
-                () -> assertThat(problems()).noneMatch(problem -> problem.contains(AWAITED_OUTPUT)));
+        count(1);
+        send("key", "bad");
+        pass(2);
+        assertThat(deadLetters()).hasSize(1);
+
+        bringBack.run();
+        pass(30);
+        assertRight(3);
+        assertThat(problems()).isEmpty();
+    }
+
+    /** The journal's last restatement is all that a new leader reads, and it has no result. */
+    @Test
+    void aNewLeaderAsksAnOutputThatWasSilentBeforeItsResultsGoOn() {
+        Runnable bringBack = loseACommitWhileTheOutputIsOffline();
+        restart(cluster.controllers());
+        pass(30);
+        bringBack.run();
+        pass(30);
+
+        assertBlockedUntilAccepted(LOST_COMMITS_FOUND_LATE);
     }
 
     /** Returns what brings the output back. */
@@ -591,7 +608,7 @@ class LostTailsTest extends StagedCounts {
         bringBack.run();
         pass(30);
 
-        assertBlockedUntilAccepted();
+        assertBlockedUntilAccepted(LOST_COMMITS_FOUND_LATE);
     }
 
     @Test
@@ -963,12 +980,16 @@ class LostTailsTest extends StagedCounts {
     }
 
     private void assertBlockedUntilAccepted() {
+        assertBlockedUntilAccepted(LOST_COMMITS);
+    }
+
+    private void assertBlockedUntilAccepted(String report) {
         assertRight(3);
-        assertReported(LOST_COMMITS);
+        assertReported(report);
         restart(cluster.controllers());
         pass(60);
         assertRight(3);
-        assertReported(LOST_COMMITS);
+        assertReported(report);
 
         accept();
         count(1);

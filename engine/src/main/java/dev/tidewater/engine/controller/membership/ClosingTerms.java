@@ -90,17 +90,28 @@ public final class ClosingTerms {
         return finisherOf(term).map(finisher -> finisher.doubts(resumptions)).orElse(List.of());
     }
 
-    /** Those of which it is not known whether their journals have lost commits, since an output does not answer or results may be on their way to one. */
-    public List<Term> awaitingOutputs() {
-        return closers.entrySet().stream()
-                .filter(closer -> closer.getValue().awaitsAnOutput())
-                .map(Map.Entry::getKey)
-                .toList();
+    /** The terms, with their workers, of which it is not known whether their journals have lost commits, since an output does not answer or results may be on their way to one. */
+    public Map<Term, String> awaitingOutputs() {
+        Map<Term, String> workers = new TreeMap<>();
+        closers.forEach((term, closer) -> {
+            if (closer.awaitsAnOutput()) {
+                workers.put(term, idOf(term));
+            }
+        });
+        for (UnfinishedTerm left : context.state().outputs().unfinished()) {
+            if (unfinished
+                    .find(left.term())
+                    .filter(OutputFinisher::awaitsAnOutput)
+                    .isPresent()) {
+                workers.put(left.term(), left.admission().info().id());
+            }
+        }
+        return workers;
     }
 
     /** Passes on what operators have decided, and logs each problem when it begins or changes. */
     public void tick() {
-        List.copyOf(closers.values()).forEach(TermCloser::endIfReady);
+        List.copyOf(closers.values()).forEach(TermCloser::tick);
         unfinished.tick();
         Duration timeout = context.settings().failureTimeout();
         Stream<Partition> awaited = Stream.concat(

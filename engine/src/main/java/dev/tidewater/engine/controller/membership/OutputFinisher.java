@@ -242,7 +242,13 @@ final class OutputFinisher {
                         .stream())
                 .findFirst()
                 .or(publisher::problem)
-                .or(recovery::problem);
+                .or(recovery::problem)
+                .or(tailChecks::problem);
+    }
+
+    /** Whether an output has long failed to say if the journal has lost commits. */
+    boolean awaitsAnOutput() {
+        return tailChecks.problem().isPresent();
     }
 
     /** An output that it has been waiting for. */
@@ -251,7 +257,8 @@ final class OutputFinisher {
                 .filter(each -> each.getValue().problem().isPresent())
                 .map(Map.Entry::getKey);
         return Stream.concat(publisher.stuckOutputs(atLeast).stream(), floorless)
-                .findFirst();
+                .findFirst()
+                .or(tailChecks::findAwaited);
     }
 
     long heldBytes() {

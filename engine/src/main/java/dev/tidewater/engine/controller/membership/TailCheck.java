@@ -13,11 +13,9 @@ import dev.tidewater.engine.journal.output.SequenceEnd;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
@@ -28,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -37,7 +36,7 @@ import java.util.stream.Collectors;
 /**
  * Looks for signs that a fenced term's journal has lost its last commits, whose results a successor would publish again. A tail
  * is lost only with a leader, so it asks nothing unless there was an election after the last commit. It then asks every partition in the term's
- * scope how far its producer got, and waits for all of them, unless an operator ends that.
+ * scope how far its producer got. Those that stay silent are left to the {@link DeferredTailChecks}.
  *
  * <p>A lost commit's results may not have arrived yet. With unclean elections off, a partition loses its tail only after it has had no
  * leader, which takes a leader epoch of its own. So after two or more, it first waits for the {@link LastBatches}. After any
@@ -48,13 +47,14 @@ final class TailCheck {
     private static final int TIMEOUTS_OF_PATIENCE = 2;
 
     /** After a power cut, a broker may not know an output at first. One that is gone for good can show nothing. */
-    private static final int TIMEOUTS_FOR_A_REFUSAL = 40;
+    static final int TIMEOUTS_FOR_A_REFUSAL = 40;
 
     private final LeaderContext context;
     private final Admission admission;
     private final ExcessSearches searches;
     private final ScopeFinder scopes;
     private final Runnable onDone;
+    private final JournaledEnds ends;
     private final Set<Partition> refusing = new HashSet<>();
     private final Map<Partition, SequenceEnd> unanswered = new LinkedHashMap<>();
     private final List<SequenceEnd> answered = new ArrayList<>();
@@ -69,6 +69,9 @@ final class TailCheck {
     private boolean done;
     private long doneMillis;
 
+    /** When it last got an answer, or began a round. Empty before the first. */
+    private OptionalLong heardNanos = OptionalLong.empty();
+
     TailCheck(
             LeaderContext context, Admission admission, ExcessSearches searches, ScopeFinder scopes, Runnable onDone) {
         this.searches = searches;
@@ -76,33 +79,17 @@ final class TailCheck {
         this.context = context;
         this.admission = admission;
         this.onDone = onDone;
-        for (JobTopology.Topic topic : context.state().layout().outputs()) {
-            for (int index = 0; index < topic.partitions(); index++) {
-                expect(new Partition(topic.name(), index), 0, Position.BEGINNING);
-            }
-        }
+        this.ends = new JournaledEnds(
+                admission.producerId(), context.state().layout().outputs());
     }
 
     /** Takes each commit that counted, from one that restates on. */
     void onCommit(JournalRecord.Commit commit) {
         if (commit.restatement().isPresent()) {
-            unanswered.clear();
             receipts.clear();
         }
         commit.receipts().forEach(receipts::add);
-        for (JournalRecord.OutputBatch batch : commit.outputs()) {
-            if (unanswered.containsKey(batch.partition())) {
-                expect(batch.partition(), batch.endSequence(), batch.floor());
-            }
-        }
-        for (JournalRecord.OutputEnds ends : commit.outputEnds()) {
-            for (int index = 0; index < ends.sequences().size(); index++) {
-                expect(
-                        new Partition(ends.topic(), index),
-                        ends.sequences().get(index),
-                        ends.floors().get(index));
-            }
-        }
+        ends.onCommit(commit);
     }
 
     /** The journal itself, or what the term had reported, shows the loss. */
@@ -117,6 +104,7 @@ final class TailCheck {
     void start(int elections, boolean isWorkerGone, LastBatches.Fences fences) {
         ControlState state = context.state();
         afterAnElection = elections != 0;
+        ends.all().forEach(end -> unanswered.put(end.partition(), end));
         if (state.tails().isAccepted(admission.term())
                 || state.tails().awaitsAcceptance(admission.term())
                 || state.epochStatesOf(admission.term()).allMatch(EpochState::isClosed)) {
@@ -163,6 +151,23 @@ final class TailCheck {
         return later;
     }
 
+    /** Whether it waits only for outputs that have long been silent, and has found no loss in the others. */
+    boolean isHeldUp() {
+        return !done
+                && mayShowALossYet()
+                && heardNanos.isPresent()
+                && context.nanos() - heardNanos.getAsLong()
+                        > context.settings().failureTimeout().toNanos()
+                && !context.state().tails().isAccepted(admission.term());
+    }
+
+    /** Ends the round without those that have not answered. Somebody else must ask them, and hold their new results until then. */
+    void putOffTheSilent(Consumer<PartitionSet> other) {
+        other.accept(PartitionSet.of(unanswered.keySet().stream()));
+        unanswered.clear();
+        conclude();
+    }
+
     /** The outputs have all that the journal holds, but for those that have been put off. */
     void onPublished() {
         published = true;
@@ -195,10 +200,13 @@ final class TailCheck {
                             + " once those of earlier failovers are too old to arrive. To risk repeated results that are not"
                             + " reported instead, run 'tidewater accept-loss'");
         }
-        return findAwaited()
-                .map(output -> "waits for " + output + " to tell whether " + journal
-                        + " lost commits when its leader changed. It goes on by itself once the outputs answer."
-                        + " To risk repeated results instead, run 'tidewater accept-loss'");
+        return findAwaited().map(output -> describeWait(output, journal));
+    }
+
+    static String describeWait(Partition output, Partition journal) {
+        return "waits for " + output + " to tell whether " + journal
+                + " lost commits when its leader changed. It goes on by itself once the outputs answer."
+                + " To risk repeated results instead, run 'tidewater accept-loss'";
     }
 
     private void fenceIfDue() {
@@ -227,6 +235,7 @@ final class TailCheck {
 
     private void askAll() {
         BooleanSupplier isOver = roundIsOver();
+        heardNanos = OptionalLong.of(context.nanos());
         awaitAnswers(isOver);
         List.copyOf(unanswered.values())
                 .forEach(end -> ask(end, isOver, new Backoff(context.ports().loop())));
@@ -301,10 +310,6 @@ final class TailCheck {
                 || (timeoutsWaited >= TIMEOUTS_FOR_A_REFUSAL && refusing.containsAll(unanswered.keySet()));
     }
 
-    private void expect(Partition partition, long sequence, Position floor) {
-        unanswered.put(partition, new SequenceEnd(partition, admission.producerId(), sequence, floor));
-    }
-
     private void ask(SequenceEnd end, BooleanSupplier isOver, Backoff backoff) {
         Consumer<Result<Integer>> then = result -> {
             switch (result) {
@@ -331,6 +336,7 @@ final class TailCheck {
         Partition partition = end.partition();
         unanswered.remove(partition);
         answered.add(end);
+        heardNanos = OptionalLong.of(context.nanos());
         if (records > 0) {
             excess.merge(partition.topic(), (long) records, Long::sum);
         }

@@ -222,8 +222,16 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
         LogScan.start(ports, journal, JournalRecord.FORMAT, point.seekOffset(), this);
     }
 
-    /** Is also called now and then, since an operator may have accepted a loss. */
-    void endIfReady() {
+    /** An output may have fallen silent, or an operator may have accepted a loss. */
+    void tick() {
+        if (tail.isHeldUp() && state.layout().has(Feature.UNASKED_OUTPUTS) && hasRoomToLeaveOutputs()) {
+            ports.witness().saw(CoverageMark.SILENT_OUTPUT_PUT_OFF);
+            tail.putOffTheSilent(finisher::checkTailLater);
+        }
+        endIfReady();
+    }
+
+    private void endIfReady() {
         if (endOffset.isPresent() && tail.letsTheTermEnd() && findLostRange().isEmpty()) {
             long offset = endOffset.get();
             endOffset = Optional.empty();
@@ -276,10 +284,11 @@ public final class TermCloser implements LogScan.Visitor<JournalRecord> {
     }
 
     private boolean mayLeaveOutputs() {
-        return state.layout().has(Feature.INHERITED_OUTPUTS)
-                && tail.hasHeardTheOutputs()
-                && !shared.budget().isExhausted()
-                && shared.unfinished().finishers().size() < MAX_UNFINISHED_TERMS;
+        return state.layout().has(Feature.INHERITED_OUTPUTS) && tail.hasHeardTheOutputs() && hasRoomToLeaveOutputs();
+    }
+
+    private boolean hasRoomToLeaveOutputs() {
+        return !shared.budget().isExhausted() && shared.unfinished().finishers().size() < MAX_UNFINISHED_TERMS;
     }
 
     private void onDoneWithOutputs(long fenceOffset) {

@@ -153,15 +153,16 @@ public final class LostTails implements TruncationMonitor.Holder {
         describeOutputs().ifPresent(loss -> losses.add("The " + loss + ". They stay lost."));
         List<Term> damaged = unpublishable.inDamagedJournals();
         describeUnpublishable().ifPresent(loss -> losses.add("Since " + loss + ", the job goes on without them."));
-        List<Term> inDoubt = closingTerms.awaitingOutputs();
-        inDoubt.forEach(
-                term -> losses.add(
-                        "The failover of " + context.state().member(term).id()
-                                + " stops waiting for the outputs. If its journal has lost commits, their results are published twice."));
+        Map<Term, String> inDoubt = closingTerms.awaitingOutputs();
+        inDoubt.values()
+                .forEach(
+                        worker -> losses.add(
+                                "The failover of " + worker
+                                        + " stops waiting for the outputs. If its journal has lost commits, their results are published twice."));
         return losses.isEmpty()
                 ? new Assessment.Refused("no output or journal is known to have lost its tail; see 'tidewater status'")
                 : new Assessment.Possible(String.join("\n", losses) + "\nAll state is kept.", () -> {
-                    context.decisions().decide(new ControlEvent.LossesAccepted(inDoubt));
+                    context.decisions().decide(new ControlEvent.LossesAccepted(List.copyOf(inDoubt.keySet())));
                     damaged.forEach(unpublishable::giveUp);
                 });
     }
