@@ -1,6 +1,8 @@
 # E5. A view that is too large times out before it is refused
 
-**Open.** Rank 3, broken promise. A view that is too large gets 503, and not its 400, until its owner has loaded all of it once, so on busy workers that keep moving or failing it may never be refused. Keep views small, and read large state by name.
+**Stated.** What is left no reader can know in time. [The guarantees](../../docs/guarantees.md#three-waits) state the rule.
+
+Rank 3, broken promise. A view that is too large gets 503, and not its 400, until its owner has loaded all of it once, so on busy workers that keep moving or failing it may never be refused. Keep views small, and read large state by name.
 
 ## How it showed
 Found by the check of the promises.
@@ -20,7 +22,11 @@ A view that has shrunk, and is still slow to load, is refused until one load of 
 
 ## Test
 `LargeViewTest.aBusyWorkerSaysThatItIsTooLarge` and `soDoesOneThatIsAskedAgainWhileItLoads`, in which each task waits 200 ms, fail without the fix. `aViewThatHasShrunkIsAnsweredAtOnce` checks that a kept refusal hides no answer.
-`aBusyWorkerSaysSoToItsFirstReader` is what is left, and is expected to fail.
+`aFirstReaderWhoseTimeRunsOutIsToldOnlyThat` asserts the rule.
+
+## Why the rest stays
+A view is the job's own code. One that has read 30 of 40 MB may go on to return them all, or their count, which is a right answer of a few bytes. To refuse it by what it has read would refuse the second too.
+So until one load has ended on one owner, "not in time" is all that is known. A quicker load would make that rarer, and cannot end it.
 
 ## Attacked
 The trial was run again with seed 9302 on `2aaed424`, on three cores of a crowded machine, and **failed** as before. It made four reads of the view. Two timed out, one met a move, and one went to a worker that had been killed.

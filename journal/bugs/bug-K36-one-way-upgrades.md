@@ -1,6 +1,8 @@
 # K36. In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 
-**Open.** Rank 3, outage. If every worker with the new code dies during an upgrade that adds a state, a field or a format, its ranges wait until another starts, and a new format can be undone only from a savepoint. Have something restart dead workers, and take a savepoint before an upgrade by hand.
+**Stated.** No choice of owner can close it. [The guarantees](../../docs/guarantees.md#three-waits) state the rule.
+
+Rank 3, outage. If every worker with the new code dies during an upgrade that adds a state, a field or a format, its ranges wait until another starts, and a new format can be undone only from a savepoint. Have something restart dead workers, and take a savepoint before an upgrade by hand.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -19,11 +21,12 @@ A job of one worker does not wait, nor does one that is [short of workers](bug-X
 A one-way change can no longer be tried on one worker without a spare. `upgrade` takes as much longer as a savepoint does, and the savepoint stays until it is deleted.
 
 What is left cannot be fixed by any choice of owner. Once new code has committed a value that only it can read, and every process with that code is dead, no live process can compute that key's next result.
+Only starting the new code again helps. An old worker could fetch the new jar and restart with it, but it lacks the new version's parameters, secrets and Tidewater build, and would run whatever the store holds. That is the work of whatever restarts workers.
 An `upgrade` that is interrupted before its savepoint is complete takes it when it is run again, since it has [started no new worker](bug-TO1-savepoint-of-an-upgrade-has-the-new-format.md) by then.
 
 ## Test
 `UpgradeFailoverTest.aLoneWorkerWithTheNewCodeIsGivenNothingSoItsDeathStrandsNothing` has the first reproduction, and `SavepointsIT` the savepoint.
-`UpgradeFailoverTest.everyRangeHasAnOwnerAgainAlthoughNoWorkerWithTheNewCodeIsLeft`, in which both new workers now die, is expected to fail.
+`UpgradeFailoverTest.noOldWorkerIsGivenTheRangesOfTheLastWorkerWithTheNewCode` asserts the rule, and the test after it that the wait ends.
 
 ## Attacked
 The rule broke PR54 under a rescale and a failover, which is [X21](bug-X21-lone-new-worker-is-never-used.md). So a rolling restart, which stops an old worker before a second new one is there, again uses the first new worker alone.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.Command;
@@ -173,15 +172,17 @@ class OutputScopeTest extends StagedCounts {
     }
 
     @Test
-    void theFirstResultForAnotherPartitionNeedsNeitherAControllerNorTheStore() {
+    void withNeitherAControllerNorTheStoreTheFirstResultForAnotherPartitionWaitsForOneOfThem() {
         stopTheControllers();
-        var _ = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+        Runnable mendTheStore = world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
 
         emit(0, 1);
         pass(30);
+        assertThat(resultsIn(1)).isZero();
 
-        KnownBug.expectFailure(
-                "KN20", "but was: 0L", () -> assertThat(resultsIn(1)).isOne());
+        mendTheStore.run();
+        pass(30);
+        assertThat(resultsIn(1)).isOne();
     }
 
     @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
@@ -143,7 +142,7 @@ class UpgradeFailoverTest {
         }
 
         @Test
-        void everyRangeHasAnOwnerAgainAlthoughNoWorkerWithTheNewCodeIsLeft() {
+        void noOldWorkerIsGivenTheRangesOfTheLastWorkerWithTheNewCode() {
             startAndServeEveryKey();
             deploy("new", ledgerWith(ADDED, state -> state.state(ADDED).set(1L)));
 
@@ -151,10 +150,7 @@ class UpgradeFailoverTest {
             world.timeline().runFor(120 * Timeline.SECONDS);
 
             assertThat(having(Role.ACTIVE)).isNotEmpty().doesNotContain("first");
-            KnownBug.expectFailure(
-                    "K36",
-                    "Expecting empty",
-                    () -> assertThat(status().unowned()).isEmpty());
+            assertThat(status().unowned()).isNotEmpty();
         }
 
         @Test
