@@ -14,24 +14,23 @@ import java.util.Map;
 /** How far a term's producer got in each output partition, by its journal. Anything further comes from a commit that is lost. */
 final class JournaledEnds {
     private final long producerId;
+    private final List<JobTopology.Topic> outputs;
     private final Map<Partition, SequenceEnd> ends = new LinkedHashMap<>();
+    private boolean isRestated;
 
     JournaledEnds(long producerId, List<JobTopology.Topic> outputs) {
         this.producerId = producerId;
-        for (JobTopology.Topic topic : outputs) {
-            for (int index = 0; index < topic.partitions(); index++) {
-                put(new Partition(topic.name(), index), 0, Position.BEGINNING);
-            }
-        }
+        this.outputs = outputs;
     }
 
     /** Takes each commit that counted, from one that restates on. */
     void onCommit(JournalRecord.Commit commit) {
         if (commit.restatement().isPresent()) {
+            isRestated = true;
             ends.clear();
         }
         for (JournalRecord.OutputBatch batch : commit.outputs()) {
-            if (ends.containsKey(batch.partition())) {
+            if (!isRestated || ends.containsKey(batch.partition())) {
                 put(batch.partition(), batch.endSequence(), batch.floor());
             }
         }
@@ -46,6 +45,14 @@ final class JournaledEnds {
     }
 
     Collection<SequenceEnd> all() {
+        if (!isRestated) {
+            for (JobTopology.Topic topic : outputs) {
+                for (int index = 0; index < topic.partitions(); index++) {
+                    Partition partition = new Partition(topic.name(), index);
+                    ends.putIfAbsent(partition, new SequenceEnd(partition, producerId, 0, Position.BEGINNING));
+                }
+            }
+        }
         return Collections.unmodifiableCollection(ends.values());
     }
 
