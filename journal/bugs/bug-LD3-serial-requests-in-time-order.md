@@ -1,6 +1,6 @@
 # LD3. Behind `inTimeOrder()`, a service's requests went one at a time
 
-**Open.** Behind `inTimeOrder()`, a service's requests go one at a time if that stage or a later one reads a broadcast table. In other jobs they overlap.
+**Open.** Behind `inTimeOrder()`, a service's requests go one at a time if the function looks at a broadcast table before it asks. In other jobs they overlap, also where such a lookup follows the request.
 
 ## How it showed
 Found in an outside test of d85756c7. 2,000 keys with a service of 100 ms took 210 s, against 4 s behind a window.
@@ -16,12 +16,19 @@ Results still take effect in the order of the log.
 Letting other keys' events overtake a waiting timer would have been simpler. We did not build it, since the watermark that a timer sees would then depend on the service's speed.
 While building the fix we found that `removeRange` only forgot a call's own writes, which would have left the event's cells behind. Such a call now deletes the range.
 
+## With a broadcast table
+A timer's lookup time is not known before it is due ([WV1](bug-WV1-early-requests-and-broadcast-tables.md)), so at first a range with lookups had no foresight.
+Now an early timer runs until it first needs that time: at a table, or at a record that takes the time along to a later stage. It is parked there, and given its time once it is due.
+To run it afresh with its replies kept would have repeated every request that has no `equals`.
+
+A stage behind another has no foresight if it leads to a lookup, and needs none: each of its senders' marks makes many timers due together.
+
 ## What is left
-A range with lookups has no foresight, since a timer's lookup time is not known before it is due ([WV1](bug-WV1-early-requests-and-broadcast-tables.md)).
-`OrderedRequestsTest.requestsOverlapAheadOfALookupToo` is expected to fail.
+A timer that looks up a row and then asks cannot ask early. The event that will make it due has been read, so its turn could be worked out ahead, but `TurnSteps` learns it only as that event takes effect.
+`OrderedRequestsTest.requestsOverlapBehindALookupToo` is expected to fail.
 
 ## Test
-`OrderedRequestsTest`. Its three cases of overlap fail without the fix. Three planted bugs cover the new guards.
+`OrderedRequestsTest`. Its three cases of overlap fail without the fix. Five planted bugs cover the new guards.
 
 ## Cost
 None until one of a range's timers has called a service. From then on, a turn that runs events ahead also passes once over the pending events and timers, and an early timer's commit repeats its event's writes.

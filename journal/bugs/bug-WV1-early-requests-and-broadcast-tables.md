@@ -8,8 +8,6 @@ Found in an outside test of 5a6586cd8, which caused it. No release had it.
 
 **Cause.** A timer that runs before it is due gets too early a lookup time. In its turn it was run afresh, and asked again.
 
-**Fix.** A range whose stage reads a broadcast table, or sends to one that does, has no `TimerForesight`.
+**Fix.** A range whose stage reads a broadcast table, or sends to one that does, had no `TimerForesight`. Its early timers now [stop before they need that time](bug-LD3-serial-requests-in-time-order.md#with-a-broadcast-table).
 
 **Test.** `OrderedRequestsTest.noRequestIsRepeatedForALookupInABroadcastTable`.
-
-**Cost.** Those stages still have [LD3](bug-LD3-serial-requests-in-time-order.md).

@@ -195,7 +195,12 @@ final class QueryHandler {
                 .leave(call.view(key, nowMillis, watermark, reading.pins, view -> answer(owner, key, view, reading)))) {
             case Outcome.Missed(PageQuery query) -> onMiss(reading, backend, key, query);
             case Outcome.Failed(Throwable error) -> decline(reading, "the job's view threw " + error);
-            case Outcome.Done _, Outcome.Rejected _, Outcome.Late _, Outcome.Asks _, Outcome.Peeked _ -> {}
+            case Outcome.Done _,
+                    Outcome.Rejected _,
+                    Outcome.Late _,
+                    Outcome.Asks _,
+                    Outcome.AwaitsItsTime _,
+                    Outcome.Peeked _ -> {}
         }
     }
 

@@ -14,6 +14,7 @@ import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Dice;
 import java.time.Duration;
@@ -21,6 +22,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +35,8 @@ class OrderedRequestsTest {
     private static final Service<String, String> ECHO =
             Service.<String, String>of("echo", request -> request).withMaxInFlight(500);
     private static final ValueSpec<Long> LAST = new ValueSpec<>("last", Codecs.LONG);
+    private static final BroadcastTable<String, String> PLANS =
+            new BroadcastTable<>("plans", Codecs.STRING, Codecs.STRING);
     private static final int EVENTS = 200;
 
     @ParameterizedTest
@@ -86,9 +91,42 @@ class OrderedRequestsTest {
         assertThat(job.services.answers()).hasSize(60);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsOverlapAheadOfALookupToo(boolean isInALaterStage) {
+        assertThat(soonAfterABurst(lookingUp(isInALaterStage)).counts()).hasSize(EVENTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTimerThatAsksEarlySeesTheRowOfTheEventThatMakesItDue(boolean isInALaterStage) {
+        Asking job = new Asking(lookingUp(isInALaterStage, (_, row) -> Long.parseLong(row.orElseThrow())));
+        job.cluster.workers().forEach(Machine::kill);
+        for (int millis = 1; millis <= 60; millis++) {
+            job.changePlan(millis);
+            job.pass(1);
+            job.send("k" + millis, "" + millis);
+            job.pass(1);
+        }
+        job.cluster.workers().forEach(job.cluster::boot);
+        job.pass(20);
+
+        assertThat(job.counts()).isEqualTo(StagedCounts.upTo(60).subList(21, 60));
+    }
+
     @Test
-    void requestsOverlapAheadOfALookupToo() {
-        List<Long> results = soonAfterABurst(lookingUp(false)).counts();
+    void requestsOverlapBehindALookupToo() {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(reading(20))
+                .byKey()
+                .inTimeOrder()
+                .<Long>process("asking", (key, millis, context, out) -> {
+                    var _ = context.call(ECHO, key + context.rows(PLANS).get("plan"));
+                    out.accept(Long.parseLong(millis));
+                })
+                .join(PLANS, _ -> "plan", (millis, _) -> millis)
+                .to(StagedCounts.COUNTS);
+        List<Long> results = soonAfterABurst(pipeline.job()).counts();
 
         assertThat(results).isNotEmpty();
         KnownBug.expectFailure(
@@ -124,6 +162,11 @@ class OrderedRequestsTest {
             services.answerAfter(Duration.ofSeconds(1));
             startOneWorker();
         }
+
+        void changePlan(long row) {
+            Entry change = new Entry(Codecs.STRING.encode("plan"), Codecs.STRING.encode("" + row), List.of());
+            only("plans").produce(List.of(change), world.timeline().wallMillis(), 0);
+        }
     }
 
     private static Stage.Builder<String, String> reading(int latenessMillis) {
@@ -139,10 +182,14 @@ class OrderedRequestsTest {
     }
 
     private static Job lookingUp(boolean isInALaterStage) {
+        return lookingUp(isInALaterStage, (millis, _) -> millis);
+    }
+
+    private static Job lookingUp(boolean isInALaterStage, BiFunction<Long, Optional<String>, Long> result) {
         Pipeline pipeline = new Pipeline();
         Flow<String, Long> answered = asking(pipeline, 20);
         (isInALaterStage ? answered.byKey(Codecs.LONG).reduce("later", (_, millis) -> millis) : answered)
-                .join(new BroadcastTable<>("plans", Codecs.STRING, Codecs.STRING), _ -> "plan", (millis, _) -> millis)
+                .join(PLANS, _ -> "plan", result::apply)
                 .to(StagedCounts.COUNTS);
         return pipeline.job();
     }

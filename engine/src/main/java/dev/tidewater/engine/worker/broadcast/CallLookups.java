@@ -39,6 +39,7 @@ public final class CallLookups {
     }
 
     private final Stage<?, ?> stage;
+    private final Runnable awaitItsTime;
     private @Nullable RangeLookups range;
     private SourceTime source = SourceTime.UNKNOWN;
     private LookupTime time = LookupTime.TIMELESS;
@@ -67,8 +68,38 @@ public final class CallLookups {
 
     private boolean showsLatest;
 
-    public CallLookups(Stage<?, ?> stage) {
+    /** Whether it is for a timer that is not due yet. Its turn is known only once the event that makes it due has taken effect. */
+    private boolean isEarly;
+
+    private @Nullable Timer begunTimer;
+
+    /** @param awaitItsTime parks the call */
+    public CallLookups(Stage<?, ?> stage, Runnable awaitItsTime) {
         this.stage = stage;
+        this.awaitItsTime = awaitItsTime;
+    }
+
+    /** Says that its next attempt is of a timer that is not due. That stops where it first needs its turn, until {@link #onDue}. */
+    public void beginEarly() {
+        isEarly = range != null;
+    }
+
+    public boolean isEarly() {
+        return isEarly;
+    }
+
+    /** An attempt that has begun has used nothing of its turn yet, and is given the right one. */
+    public void onDue() {
+        isEarly = false;
+        if (begunTimer != null) {
+            beginTimer(hash, begunTimer);
+        }
+    }
+
+    private void requireItsTurn() {
+        while (isEarly) {
+            awaitItsTime.run();
+        }
     }
 
     /** Says which range its next calls are for. */
@@ -87,6 +118,8 @@ public final class CallLookups {
 
     /** Lets go of the records that the watermark keeps. */
     public void clear() {
+        isEarly = false;
+        begunTimer = null;
         watermark = Watermark.NONE;
     }
 
@@ -133,6 +166,7 @@ public final class CallLookups {
 
     public void beginTimer(int keyHash, Timer timer) {
         if (range != null) {
+            begunTimer = timer;
             turn = range.turns().ofTimer(keyHash, timer);
             if (timer.domain() == Timer.Domain.EVENT_TIME) {
                 // What it emits has its own time, which the range's watermark has passed, and its marks have not.
@@ -162,6 +196,7 @@ public final class CallLookups {
         if (range == null) {
             throw BroadcastCopies.refuseUnnamed(table, stage, onRefusal);
         }
+        requireItsTurn();
         if (shown == null) {
             shown = showsLatest ? range.latest() : range.viewOf(hash, track, turn, time);
         }
@@ -174,6 +209,7 @@ public final class CallLookups {
 
     /** For a record that the call sends towards a later stage's lookups. */
     public SourceTime passOn() {
+        requireItsTurn();
         hasPassedItsTimeOn = true;
         return source;
     }
@@ -191,6 +227,7 @@ public final class CallLookups {
 
     /** Adds the call's turn to a record that it sends towards a later stage's lookups. */
     public byte[] withTurn(byte[] envelope) {
+        requireItsTurn();
         firstSentMillis = Math.min(firstSentMillis, Envelope.timestampOf(envelope));
         return range != null && range.givesTurns()
                 ? Envelope.withTurn(envelope, range.turns().encode(turn))
@@ -211,6 +248,9 @@ public final class CallLookups {
     public void onTurnEnded(CallTimes times) {
         if (range == null) {
             return;
+        }
+        if (isEarly) {
+            throw new IllegalStateException("a timer has taken effect before it was given its turn");
         }
         switch (role) {
             case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark, firstSentMillis, times);

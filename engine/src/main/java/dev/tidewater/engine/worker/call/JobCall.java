@@ -185,7 +185,8 @@ public final class JobCall<K, V>
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
-        this.lookups = new CallLookups(stage);
+        this.parking = new Parking(coroutines);
+        this.lookups = new CallLookups(stage, () -> parking.await(new Outcome.AwaitsItsTime()));
         this.marker = new SourceMarker(
                 job,
                 stage,
@@ -195,7 +196,6 @@ public final class JobCall<K, V>
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
-        this.parking = new Parking(coroutines);
         this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
         this.pins = states.newPins();
         this.access = states.newCall(new Misses(), parking::requireItsThread, this::check);

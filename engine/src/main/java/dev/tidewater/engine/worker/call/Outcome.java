@@ -20,6 +20,9 @@ public sealed interface Outcome {
 
     record Asks(Service<?, ?> service, Function<FencingToken, Callable<?>> request) implements Waits {}
 
+    /** It is a timer that has begun before it is due, and has come to the broadcast tables, or to a record that takes its turn along. */
+    record AwaitsItsTime() implements Waits {}
+
     /** It only peeks, and has come to state that is in memory. It is not to be resumed. */
     record Peeked() implements Waits {}
 

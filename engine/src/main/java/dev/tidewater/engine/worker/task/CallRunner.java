@@ -42,6 +42,7 @@ final class CallRunner {
     private final Predicate<PendingCall> isHead;
     private final Predicate<PendingCall> isNextOfItsKey;
     private final Predicate<PendingCall> followsOnlyEvents;
+    private final Predicate<PendingCall> isEarly;
     private final Consumer<PendingCall> onWoken;
     private final UsualMisses missesOfEvents = new UsualMisses();
     private final UsualMisses missesOfTimers = new UsualMisses();
@@ -57,6 +58,7 @@ final class CallRunner {
             Predicate<PendingCall> isHead,
             Predicate<PendingCall> isNextOfItsKey,
             Predicate<PendingCall> followsOnlyEvents,
+            Predicate<PendingCall> isEarly,
             Consumer<PendingCall> onWoken) {
         this.taskContext = taskContext;
         this.stages = taskContext.stages();
@@ -70,6 +72,7 @@ final class CallRunner {
         this.isHead = isHead;
         this.isNextOfItsKey = isNextOfItsKey;
         this.followsOnlyEvents = followsOnlyEvents;
+        this.isEarly = isEarly;
         this.onWoken = onWoken;
     }
 
@@ -111,6 +114,9 @@ final class CallRunner {
         pending.call = call;
         call.peek(pending.peeks);
         if (!call.isParked()) {
+            if (isEarly.test(pending)) {
+                call.lookups().beginEarly();
+            }
             PendingCall setter = pending.peeks ? null : pending.setter;
             call.runOver(
                     setter == null
@@ -244,6 +250,11 @@ final class CallRunner {
             case Outcome.Asks asks when isNextOfItsKey.test(pending) -> ask(pending, call, asks);
             // The request may rest on state that an earlier call is about to change, and it cannot be taken back.
             case Outcome.Asks _ -> reset(pending);
+            case Outcome.AwaitsItsTime _ -> {
+                if (pending.peeks) {
+                    reset(pending);
+                }
+            }
             case Outcome.Peeked _ -> {
                 pending.key.peekCredit--;
                 reset(pending);

@@ -104,8 +104,11 @@ final class CallWindow implements StartedCalls {
         this.input = input;
         this.backend = backend;
         this.timers = timers;
-        // A timer's lookup time is known only once the event that makes it due has taken effect.
-        this.foresight = timers == null || lookups != null ? null : new TimerForesight(timers, keys);
+        // Behind another stage, lookups can hold the watermark back while events go on, so the log does not say when a
+        // timer fires.
+        boolean mayHoldBack =
+                lookups != null && taskContext.stages().of(partition).stage().isInternal();
+        this.foresight = timers == null || mayHoldBack ? null : new TimerForesight(timers, keys);
         this.clock = clock;
         this.keys = keys;
         this.calls = new PendingCalls(taskContext, input, timers, tables::cap);
@@ -118,6 +121,7 @@ final class CallWindow implements StartedCalls {
                 pending -> pending == head,
                 this::isNextOfItsKey,
                 calls::followsOnlyEvents,
+                this::isEarly,
                 this::onWoken);
         this.spare = borrowCall();
     }
@@ -179,7 +183,7 @@ final class CallWindow implements StartedCalls {
     /** The same for the first timer that is due. */
     Outcome fire(KeyHandle key, KeyedTimer due, DueTimes times) {
         PendingCall pending = calls.of(due);
-        boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
+        boolean wasStarted = pending != null && pending.phase != Phase.IDLE && !pending.awaitsItsTime();
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
         long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, due, times);
         running.enter(partition, due);
@@ -286,6 +290,7 @@ final class CallWindow implements StartedCalls {
         }
         headSinceNanos = pending == head ? headSinceNanos : loop.nanos();
         head = pending;
+        pending.onDue();
         advance(pending, hot);
         headWaitsSinceNanos = pending.phase == Phase.WAITING ? loop.nanos() : 0;
         return pending.outcome;
@@ -437,6 +442,11 @@ final class CallWindow implements StartedCalls {
                 foresight.timerAfter(event).ifPresent(timer -> addForeseen(event, timer, times));
             }
         }
+        if (lookups != null && foresight != null) {
+            calls.timers().stream()
+                    .filter(pending -> !isEarly(pending) && pending.onDue())
+                    .forEach(woken::add);
+        }
         // Timers that were set since the last search can be due before those that it left waiting for room.
         timersToStart.forEach(left -> left.isQueued = false);
         timersToStart.clear();
@@ -514,6 +524,14 @@ final class CallWindow implements StartedCalls {
 
     private boolean isNextOfItsKey(PendingCall pending) {
         return pending == head || pending.hasAsked || calls.isNextOfItsKey(pending) || isForeseen(pending);
+    }
+
+    private boolean isEarly(PendingCall pending) {
+        return foresight != null
+                && pending != head
+                && pending.work instanceof OfTimer work
+                && !PendingCalls.isInProcessingTime(work.timer())
+                && work.timer().timer().atMillis() > watermark();
     }
 
     private boolean isForeseen(PendingCall pending) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * IDLE    → WAITING, DONE   it is started, or first waits for one of the {@link UsualMisses}
- * WAITING → WOKEN           its page or its reply has come
+ * WAITING → WOKEN           its page, its reply or its time has come
  * WOKEN   → WAITING, DONE   it goes on
  * any     → IDLE            it has become stale, has ended a rehearsal, or wants state or a service before it is sure to be right
  * any     → RETIRED         its turn has ended, or it is discarded
@@ -183,6 +183,20 @@ final class PendingCall {
         if (call != null) {
             call.runOver(null);
         }
+    }
+
+    boolean awaitsItsTime() {
+        return phase == Phase.WAITING && outcome instanceof Outcome.AwaitsItsTime;
+    }
+
+    /** Says that a timer which may have begun early is due. Returns whether it was waiting for that. */
+    boolean onDue() {
+        if (call != null && call.lookups().isEarly()) {
+            call.lookups().onDue();
+        }
+        boolean wasWaiting = awaitsItsTime();
+        phase = wasWaiting ? Phase.WOKEN : phase;
+        return wasWaiting;
     }
 
     boolean hasFailed() {

@@ -16,6 +16,7 @@ import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -128,6 +129,10 @@ final class PendingCalls {
 
     List<PendingCall> all() {
         return Stream.concat(events.stream(), byTimer.values().stream()).toList();
+    }
+
+    Collection<PendingCall> timers() {
+        return byTimer.values();
     }
 
     Iterable<PendingCall> events() {
