@@ -31,7 +31,8 @@ A worker took a listening controller for proof that the topics exist, but that c
 **Fixed.** A worker waits for a missing topic, and its log names it. So a misspelt topic no longer ends a worker either. `WorkerBeforeItsTopicsIT` fails without the fix.
 
 ## What is left
-The small batches. Several batches in flight to one partition would end that, but the search for a failed worker's last results assumes one. It has not been tried.
+The small batches. Several batches in flight on one connection would not end that, since a broker reads no further request from it until it has answered the last.
+What could is to send all but the last batch of a burst with `acks=1`. An election may then drop any number of answered batches, and the search for a failed worker's last results assumes one in doubt. It has not been tried.
 Otherwise the drill's goal would have to follow from the limit and the time of a write: each write must bring a full batch until the backlog has gone.
 
 ## Test
