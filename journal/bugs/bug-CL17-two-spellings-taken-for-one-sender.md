@@ -8,6 +8,6 @@ Found by reading the fix of [OR2](bug-OR2-a-join-by-arrival-goes-back.md) beside
 
 **Cause.** A stream that keeps its source's key counted as arriving in order, so what one event saw bound all that followed. Two spellings, or two schema ids, lie in different partitions.
 
-**Windows had it too.** One that cannot merge gave the corrections 12, 2 and 112, since it took its held records' snapshots in the order of their offsets. It now takes its total once it holds two spellings, which leaves [KN12a](bug-KN12a-corrections-that-show-later-records.md).
+**Windows had it too.** One that cannot merge gave the corrections 12, 2 and 112, since it took its held records' snapshots in the order of their offsets. It then took its total once it held two spellings, until [KN12a](bug-KN12a-corrections-that-show-later-records.md) was fixed.
 
 **Tests.** `SpellingsOfARowTest.byArrivalWhatAnEventSeesDoesNotBindTheEarlierEventsOfAnotherSpelling` and `RekeyedStageTest.theCorrectionsOfAWindowThatCannotMergeNeverGoBack`.

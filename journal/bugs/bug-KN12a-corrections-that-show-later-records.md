@@ -1,16 +1,18 @@
 # KN12a. A correction that has waited can show later ones too
 
-**Open.** If a window's aggregate cannot merge and its records have no codec, a correction that has waited for a slower partition can show later corrections too. The closing and last results are right, and so is the number of corrections.
+**Fixed.** Each correction adds one record, even if the window's aggregate cannot merge and its records have no codec. It needs feature level 3.
 
-This is what remains of [KN12](bug-KN12-results-that-depend-on-timing.md). It was first written down as a limit, but a job that keeps up gives other values, so it is a bug.
+This was what remained of [KN12](bug-KN12-results-that-depend-on-timing.md). It was first written down as a limit, but a job that keeps up gives other values, so it was a bug.
 
-**How it shows.** A sum closes on 4,001 and then gets the late records 20 and 300. Its corrections are 4,021 and 4,321 in calm, and 4,321 twice if another partition has kept the window open.
+**How it showed.** A sum closed on 4,001 and then got the late records 20 and 300. Its corrections were 4,021 and 4,321 in calm, and 4,321 twice if another partition had kept the window open.
 
 **Where.** In a window that is chained behind a `keyBy` with no codec, in one at its source whose key comes in several spellings, and after an upgrade that changes the codec of held records.
-A `merging(...)` avoids all three. A codec in `chained(...)` avoids the first.
+The fix found a fourth place: after `skip-record` had given up one correction, each of the others showed the total.
 
-**Cause.** The window can store neither the record nor a part that it could merge later, so it has only [its total](../decisions/every-window-holds.md#what-a-correction-is-made-from).
+**Cause.** The window could store neither the record nor a part that it could merge later, so it had only its total.
 
-**What a fix needs.** A snapshot for each held record, to which every passing record is added. That is quadratic for a busy key, and one call would write all the snapshots, so large aggregates would pass a call's limit and block their range. It was not built.
+**Fix.** It keeps a copy of a record that has no codec, and snapshots for one that cannot be copied or that an upgrade may make unreadable. The total serves only the last correction.
+[The decision](../decisions/corrections-without-a-codec.md) also lists the cases in which no value can be known, where the call now fails.
 
-**Tests.** `LateTurnsTest.aWindowWithNeitherAMergeNorACodecForItsRecordsAlsoAddsOneRecordInEachCorrection` and `RekeyedStageTest.eachOfThemAddsOneRecord` are expected to fail.
+**Tests.** `LateTurnsTest.aWindowWithNeitherAMergeNorACodecForItsRecordsAlsoAddsOneRecordInEachCorrection` and those after it, `RekeyedStageTest.eachOfThemAddsOneRecord`, `HeldCorrectionsTest.aNewCodecIsNotGivenTheBytesOfAHeldRecord`
+and `SkipsInOperatorsTest.theCorrectionsAfterASkippedOneDoNotShowLaterRecords`. The check of twins had compared only a window's last result. It now compares what each result adds, and has the trait `LATE_USES_IN_A_CHAINED_WINDOW`.

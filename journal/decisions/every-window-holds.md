@@ -16,15 +16,15 @@ Only the last was built. The others were judged by reading the code.
 | Keep that total, and give each correction the best that is known | Nothing on time waits, and it is linear. | Chosen. |
 
 ## What a correction is made from
-`HeldCorrections` takes the first that it has: a merge, the record itself, a snapshot of the total, or the total. A snapshot serves a key with one sender, which no record can pass.
-The total alone is left for a window that is chained behind a `keyBy` with neither a merge nor a codec, and for an upgrade that changes the codec. It also serves a key whose spellings are late in several partitions, where snapshots would go back. It loses no record, and gives the same number of corrections, but their values depend on timing ([KN12a](../bugs/bug-KN12a-corrections-that-show-later-records.md)).
+At first `HeldCorrections` took a merge, the record itself, a snapshot of the total for a key with one sender, or else the whole total. That last way showed later corrections early
+([KN12a](../bugs/bug-KN12a-corrections-that-show-later-records.md)), and [has been replaced](corrections-without-a-codec.md).
 
 Behind a `keyBy` and state, the last correction always gives the total, so the last result is the one that such jobs had before. For an aggregate that does not care about order, that is no difference.
 For one that does, a correction before the last can have an earlier record after a later one.
 
 ## Where the record lies
 A declared state would keep a job from going back to the released build, and an undeclared one would make every later upgrade ask for `--same-fields`. So the bytes are in a state of the engine's, like a join's.
-No upgrade checks their codec there. Each record therefore begins with a hash of the codec's description, and the total stands in if that has changed.
+No upgrade checks their codec there. Each record therefore says which codec wrote it.
 
 ## A wrong guess
 **"A stage leads to a later window, or it does not."** A chained window then counted as leading to itself, and its corrections waited for the slowest partition. `StagePlan` now goes by depth.

@@ -26,7 +26,6 @@ import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.codecs.JsonCodec;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import java.time.Duration;
 import java.util.List;
@@ -297,10 +296,7 @@ class RekeyedStageTest {
 
     @Test
     void eachOfThemAddsOneRecord() {
-        List<Long> corrections = correctionsOfTwoSpellings();
-
-        KnownBug.expectFailure(
-                "KN12a", "duplicate", () -> assertThat(corrections).doesNotHaveDuplicates());
+        assertThat(correctionsOfTwoSpellings()).containsExactly(11L, 12L, 112L);
     }
 
     /** Both spellings are late in their own partitions, and a third partition keeps their window open. */

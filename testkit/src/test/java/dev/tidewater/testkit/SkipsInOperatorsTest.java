@@ -130,6 +130,27 @@ class SkipsInOperatorsTest {
     }
 
     @Test
+    void theCorrectionsAfterASkippedOneDoNotShowLaterRecords() {
+        OperatedJob job = new OperatedJob(pipeline -> pipeline.from(timed("in", 1_000))
+                .byKey()
+                .connect(pipeline.from(timed("slow", 0)).byKey())
+                .window(Windows.tumbling(Duration.ofMillis(100)))
+                .withUpdates()
+                .aggregate(
+                        "all",
+                        Aggregate.<Either<String, String>, String>of(
+                                Codecs.STRING, () -> "", (soFar, next) -> soFar + next.fold(text -> text, _ -> "")))
+                .map(update -> update.revision() == 2 ? sound(update.value()) : update.value()));
+        job.send("in", 10, "b");
+        job.send("in", 500, "");
+        job.send("in", 20, "ad", "c", "e");
+        job.send("slow", 500, "");
+        job.skipWhatBlocks();
+
+        assertThat(job.valuesIn("out")).containsExactly("b", "bc", "badce");
+    }
+
+    @Test
     void anIntervalJoinPairsTheNextRecordFromItsFirstPartner() {
         OperatedJob job = new OperatedJob(pipeline -> pipeline.from(timed("left", 0))
                 .byKey()

@@ -12,11 +12,11 @@ import java.util.Optional;
  */
 final class ArrivalTotals<A> {
     /**
-     * @param wasOvertaken whether the window has taken a record while an earlier one was held, or may do so
-     * @param isTaken whether the window has taken this for its value, and so has the records that are still held
+     * @param needsSnapshots whether the window has held a record that it could not keep
+     * @param hasSkipped whether it has a record whose correction was skipped, and which the window therefore lacks
      * @param held how many of its records are held
      */
-    record Total<A>(A value, boolean wasOvertaken, boolean isTaken, long held) {
+    record Total<A>(A value, boolean needsSnapshots, boolean hasSkipped, long held) {
         boolean awaitsOnlyOne() {
             return held == 1;
         }
@@ -39,57 +39,51 @@ final class ArrivalTotals<A> {
     }
 
     /** Adds a record that is about to be held, and returns the new total. The first begins with the window's own value. */
-    A addHeld(long window, Addition<A> addition, Context context) {
-        Total<A> total = of(window, context).orElse(null);
-        if (total != null) {
-            A value = addition.to(total.value());
-            store(window, new Total<>(value, total.wasOvertaken(), total.isTaken(), total.held() + 1), context);
-            return value;
+    Total<A> addHeld(long window, Addition<A> addition, boolean needsSnapshot, Context context) {
+        Total<A> before = of(window, context).orElse(null);
+        if (before == null) {
+            Cell<A> own = context.state(cells).get(window);
+            A value = addition.to(own == null ? null : aggregate.copyOf(own.value()));
+            return store(window, new Total<>(value, needsSnapshot, false, 1), context);
         }
-        Cell<A> own = context.state(cells).get(window);
-        A value = addition.to(own == null ? null : aggregate.copyOf(own.value()));
-        store(window, new Total<>(value, false, false, 1), context);
-        return value;
+        A value = addition.to(before.value());
+        boolean needsSnapshots = before.needsSnapshots() || needsSnapshot;
+        return store(window, new Total<>(value, needsSnapshots, before.hasSkipped(), before.held() + 1), context);
     }
 
-    /** Adds a record that the window takes at once, if the window has a total. */
-    void addPassing(long window, Addition<A> addition, Context context) {
-        of(window, context)
-                .ifPresent(total -> store(
-                        window, new Total<>(addition.to(total.value()), true, total.isTaken(), total.held()), context));
+    /** Adds a record that the window takes at once, if the window has a total, and returns the new one. */
+    Optional<Total<A>> addPassing(long window, Addition<A> addition, Context context) {
+        return of(window, context)
+                .map(total -> store(
+                        window,
+                        new Total<>(addition.to(total.value()), total.needsSnapshots(), total.hasSkipped(), total.held()),
+                        context));
     }
 
-    /** Says that the held records may get their turns in another order than the total has them. */
-    void onOvertaken(long window, Context context) {
-        of(window, context)
-                .ifPresent(total ->
-                        store(window, new Total<>(total.value(), true, total.isTaken(), total.held()), context));
-    }
-
-    /** @param isTaken whether the window takes the total in place of the record */
-    void onReleased(long window, boolean isTaken, Context context) {
+    void onReleased(long window, boolean isSkipped, Context context) {
         Total<A> total = of(window, context).orElseThrow();
         if (total.awaitsOnlyOne()) {
             context.state(cells).remove(numberOf(window));
         } else {
             store(
                     window,
-                    new Total<>(total.value(), total.wasOvertaken(), total.isTaken() || isTaken, total.held() - 1),
+                    new Total<>(total.value(), total.needsSnapshots(), total.hasSkipped() || isSkipped, total.held() - 1),
                     context);
         }
     }
 
     /** The value is copied, since it may be a record that the window's own cell has too. */
-    private void store(long window, Total<A> total, Context context) {
+    private Total<A> store(long window, Total<A> total, Context context) {
         context.state(cells)
                 .put(
                         numberOf(window),
                         new Cell<>(
                                 aggregate.copyOf(total.value()),
                                 null,
-                                total.wasOvertaken(),
-                                total.isTaken(),
+                                total.needsSnapshots(),
+                                total.hasSkipped(),
                                 total.held()));
+        return total;
     }
 
     private static long numberOf(long window) {

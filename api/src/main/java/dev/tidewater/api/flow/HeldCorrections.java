@@ -1,17 +1,21 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.flow.ArrivalTotals.Total;
 import dev.tidewater.api.flow.UpdatingWindows.Addition;
 import dev.tidewater.api.flow.UpdatingWindows.Cell;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredFormats;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the records that were late for a window at their source, and reach a stage that is not so far yet.
@@ -24,11 +28,13 @@ import java.util.function.Consumer;
  *
  * <ol>
  *   <li>Its aggregate is merged.
- *   <li>The record itself is added, which the {@link HeldIndex} has kept.
- *   <li>The window takes the total as it was just after the record, which the cell has in place of a reported value. That serves a key
- *       with one sender, whose records need have no codec. Two spellings of a key count as two senders.
- *   <li>The window takes the whole total, which loses nothing but shows later corrections early.
+ *   <li>The record itself is added, if it could be {@linkplain KeptRecords kept} and can still be read.
+ *   <li>The window takes the record's {@linkplain HeldSnapshots snapshot}.
+ *   <li>The window takes its total, if no other record is held.
  * </ol>
+ *
+ * <p>If none is open the call fails, since any value that it could give would show other records too. Snapshots take quadratic time, so a busy
+ * window drops them unless it holds a record that it could not keep.
  */
 final class HeldCorrections<V, A> {
     /** What a held record does to one of its windows. */
@@ -45,11 +51,19 @@ final class HeldCorrections<V, A> {
 
     private static final long INDEXED = UNINDEXED + (1L << 60);
 
+    /** How much a record may rewrite of snapshots that are only kept in case of an upgrade. It bounds their cost, and changes no answer. */
+    private static final int MAX_SPARE_SNAPSHOT_BYTES = 4096;
+
+    /** About what a snapshot takes besides its value. */
+    private static final int CELL_BYTES = 64;
+
     private final MapSpec<Long, Cell<A>> cells;
     private final String tagStart;
     private final Aggregate<? super V, A> aggregate;
     private final CorrectionRule rule;
-    private final HeldIndex<V> index;
+    private final HeldIndex index;
+    private final KeptRecords<V, A> records;
+    private final HeldSnapshots<A> snapshots;
     private final ArrivalTotals<A> totals;
 
     /** @param tagStart sorts after the tag of the timer that closes a window */
@@ -58,16 +72,19 @@ final class HeldCorrections<V, A> {
             String tagStart,
             Aggregate<? super V, A> aggregate,
             CorrectionRule rule,
-            HeldIndex<V> index) {
+            @Nullable Codec<V> recordCodec) {
         this.cells = cells;
         this.tagStart = tagStart;
         this.aggregate = aggregate;
         this.rule = rule;
-        this.index = index;
+        this.index = new HeldIndex(cells.name());
+        this.records = new KeptRecords<>(recordCodec, aggregate);
+        this.snapshots = new HeldSnapshots<>(cells, aggregate);
         this.totals = new ArrivalTotals<>(cells, aggregate);
     }
 
-    void hold(long window, V value, SourceMark mark, long dueMillis, Context context) {
+    /** @param windows how many the record is in */
+    void hold(long window, int windows, V value, SourceMark mark, long dueMillis, Context context) {
         boolean isIndexed = StoredFormats.holdsEveryCorrection(context);
         long first = firstNumberOf(isIndexed ? INDEXED : UNINDEXED, mark.origin(), mark.generation());
         long number = context.state(cells)
@@ -76,28 +93,39 @@ final class HeldCorrections<V, A> {
                 .first()
                 .map(last -> last.getKey() + 1)
                 .orElse(first);
-        boolean merges = aggregate.merge().isPresent();
-        if (isIndexed) {
-            index.put(window, mark, number, merges ? null : value, context);
-        }
+        Ticket ticket = new Ticket(dueMillis, mark, number, context.timestampMillis());
         A alone = aggregate.copyOf(aggregate.add(null, value));
+        Optional<byte[]> record = merges() ? Optional.empty() : records.write(value, alone, windows);
+        if (isIndexed) {
+            index.put(window, mark, number, record.orElse(HeldIndex.NO_RECORD), context);
+        }
         A snapshot = null;
         if (rule.needsTotal()) {
-            A total = totals.addHeld(window, soFar -> aggregate.add(soFar, value), context);
-            snapshot = !merges && !index.keepsRecords() && rule.hasOneSender() ? aggregate.copyOf(total) : null;
-            if (snapshot != null && index.hasSeveralOrigins(window, context)) {
-                totals.onOvertaken(window, context);
+            Addition<A> addition = soFar -> aggregate.add(soFar, value);
+            Total<A> total = totals.addHeld(window, addition, !merges() && record.isEmpty(), context);
+            if ((total.awaitsOnlyOne() || snapshots.exist(window, context))
+                    && (keepsSnapshots(total) || followsItsOnlySender(window, ticket, context))) {
+                snapshot = snapshots.insert(window, ticket, addition, context);
+            } else {
+                snapshots.drop(window, context);
             }
         }
         context.state(cells).put(number, new Cell<>(alone, snapshot, false, rule.needsTotal(), window));
-        context.timers().set(new Ticket(dueMillis, mark, number, context.timestampMillis()).toTimer(tagStart));
+        context.timers().set(ticket.toTimer(tagStart));
     }
 
     /** Is told of each record that a window takes without holding it. */
     void onPassed(long window, Addition<A> addition, Context context) {
-        if (StoredFormats.holdsEveryCorrection(context)) {
-            totals.addPassing(window, addition, context);
+        if (!StoredFormats.holdsEveryCorrection(context)) {
+            return;
         }
+        totals.addPassing(window, addition, context).ifPresent(total -> {
+            if (keepsSnapshots(total)) {
+                snapshots.addToAll(window, addition, context);
+            } else {
+                snapshots.drop(window, context);
+            }
+        });
     }
 
     /**
@@ -112,13 +140,13 @@ final class HeldCorrections<V, A> {
         for (Map.Entry<Long, Cell<A>> entry :
                 context.state(cells).entries(firstNumberOf(UNINDEXED, mark.origin(), 0), until)) {
             if (entry.getValue().revision() == window) {
-                takeEarly(entry.getKey(), Optional.empty(), context).ifPresent(adder);
+                takeEarly(entry.getKey(), HeldIndex.NO_RECORD, context).ifPresent(adder);
             }
         }
         if (StoredFormats.holdsEveryCorrection(context)) {
             index.takeBefore(window, mark, context)
                     .forEach(entry ->
-                            takeEarly(entry.number(), entry.record(), context).ifPresent(adder));
+                            takeEarly(entry.getKey(), entry.getValue(), context).ifPresent(adder));
         }
     }
 
@@ -139,23 +167,39 @@ final class HeldCorrections<V, A> {
 
     /** Empty if the record has been taken early. */
     Optional<Addition<A>> take(Ticket ticket, Context context) {
-        return remove(ticket, context).map(cell -> additionOf(cell, takeRecord(ticket, cell, context), context));
+        return remove(ticket, context).map(cell -> additionOf(ticket.number(), cell, takeRecord(ticket, cell, context), context));
     }
 
-    /** Gives up a record. If a total has that record already, only its correction is given up, and the window takes the total. */
+    /** Gives up a record. If a total has that record already, only its correction is given up, and the window takes the total in the end. */
     Optional<Correction<A>> skip(Ticket ticket, Context context) {
         Cell<A> cell = remove(ticket, context).orElse(null);
         if (cell == null) {
             return Optional.empty();
         }
-        if (ticket.number() >= INDEXED) {
-            index.remove(cell.revision(), ticket.mark(), ticket.number(), context);
-        }
-        Optional<ArrivalTotals.Total<A>> total = totalOf(cell, context);
+        takeRecord(ticket, cell, context);
+        Optional<Total<A>> total = totalOf(cell, context);
         SkippedTimer.giveUp(total.isPresent() ? null : aggregate.codec().encode(cell.value()), context);
-        total.ifPresent(present -> totals.onReleased(cell.revision(), true, context));
-        return total.filter(ArrivalTotals.Total::awaitsOnlyOne)
-                .map(last -> new Correction<>(cell.revision(), soFar -> last.value()));
+        if (total.isPresent()) {
+            snapshots.take(cell.revision(), ticket.number(), Optional.empty(), context);
+            totals.onReleased(cell.revision(), true, context);
+        }
+        return total.filter(Total::awaitsOnlyOne).map(last -> new Correction<>(cell.revision(), soFar -> last.value()));
+    }
+
+    private boolean merges() {
+        return aggregate.merge().isPresent();
+    }
+
+    private boolean keepsSnapshots(Total<A> total) {
+        return !merges()
+                && (total.needsSnapshots()
+                        || total.held() * (CELL_BYTES + aggregate.codec().encode(total.value()).length)
+                                <= MAX_SPARE_SNAPSHOT_BYTES);
+    }
+
+    /** Such a record changes no other snapshot, and as a rule none will pass it. A snapshot outlasts more upgrades than a copy does. */
+    private boolean followsItsOnlySender(long window, Ticket ticket, Context context) {
+        return !merges() && !records.haveCodec() && rule.hasOneSender() && snapshots.areAllBefore(window, ticket, context);
     }
 
     private Optional<Cell<A>> remove(Ticket ticket, Context context) {
@@ -164,24 +208,25 @@ final class HeldCorrections<V, A> {
         return cell.filter(held -> !held.isReported());
     }
 
-    private Optional<V> takeRecord(Ticket ticket, Cell<A> cell, Context context) {
+    private byte[] takeRecord(Ticket ticket, Cell<A> cell, Context context) {
         return ticket.number() >= INDEXED
                 ? index.take(cell.revision(), ticket.mark(), ticket.number(), context)
-                : Optional.empty();
+                : HeldIndex.NO_RECORD;
     }
 
-    private Optional<Addition<A>> takeEarly(long number, Optional<V> record, Context context) {
+    private Optional<Addition<A>> takeEarly(long number, byte[] record, Context context) {
         Cell<A> cell = context.state(cells).get(number);
         if (cell == null || cell.isReported()) {
             return Optional.empty();
         }
         context.state(cells).put(number, new Cell<>(cell.value(), null, true, false, cell.revision()));
-        return Optional.of(additionOf(cell, record, context));
+        return Optional.of(additionOf(number, cell, record, context));
     }
 
-    private Addition<A> additionOf(Cell<A> cell, Optional<V> record, Context context) {
+    private Addition<A> additionOf(long number, Cell<A> cell, byte[] bytes, Context context) {
         long window = cell.revision();
-        ArrivalTotals.Total<A> total = totalOf(cell, context).orElse(null);
+        Total<A> total = totalOf(cell, context).orElse(null);
+        Optional<V> record = merges() ? Optional.empty() : records.read(bytes, cell.value());
         Optional<Addition<A>> own = aggregate
                 .merge()
                 .map(merge -> merging(merge, cell.value()))
@@ -192,15 +237,24 @@ final class HeldCorrections<V, A> {
             onPassed(window, addition, context);
             return addition;
         }
-        Optional<Addition<A>> exact = own.or(() -> Optional.ofNullable(cell.reported())
-                        .filter(snapshot -> !total.wasOvertaken() && !total.awaitsOnlyOne())
-                        .map(snapshot -> soFar -> snapshot))
-                .filter(addition -> !total.isTaken() && !(rule.keepsSequence() && total.awaitsOnlyOne()));
-        totals.onReleased(window, exact.isEmpty(), context);
-        return exact.orElse(soFar -> aggregate.copyOf(total.value()));
+        boolean hasSnapshot = snapshots.take(window, number, own, context);
+        totals.onReleased(window, false, context);
+        // An upgrade may have changed what a record means, and a snapshot or a total was made by the code that the record met.
+        boolean isSound = own.isPresent()
+                && record.stream().allMatch(value -> records.gives(cell.value(), value));
+        if (total.awaitsOnlyOne() && (rule.keepsSequence() || total.hasSkipped() || !isSound)) {
+            return soFar -> aggregate.copyOf(total.value());
+        }
+        if (hasSnapshot && !isSound) {
+            return soFar -> Objects.requireNonNull(cell.reported());
+        }
+        return own.orElseThrow(() -> new IllegalStateException("state " + cells.name()
+                + " holds a late record that this code cannot read, so the value of its correction is not known. Nothing is lost:"
+                + " if an upgrade has changed the records' class or codec, go back, or give the codec its olderFormats();"
+                + " or give the window's aggregate a merging(...). A skip of the record's timer gives up only that correction"));
     }
 
-    private Optional<ArrivalTotals.Total<A>> totalOf(Cell<A> cell, Context context) {
+    private Optional<Total<A>> totalOf(Cell<A> cell, Context context) {
         return cell.isClosed() ? totals.of(cell.revision(), context) : Optional.empty();
     }
 

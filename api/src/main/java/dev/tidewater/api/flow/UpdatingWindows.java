@@ -96,7 +96,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         this.latenessMillis = latenessMillis;
         this.rule = rule;
         this.held =
-                new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, new HeldIndex<>(state, recordCodec));
+                new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, recordCodec);
         this.aggregate = aggregate;
         this.next = next;
     }
@@ -189,7 +189,8 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         if (mark != null && rule.canHold(context)) {
             OptionalLong awaited = rule.awaitedBy(mark, dueMillis(CLOSE, window), context);
             if (awaited.isPresent()) {
-                held.hold(window, value, mark, awaited.getAsLong(), context);
+                int windows = (int) tiling.windowsOf(context.timestampMillis()).count();
+                held.hold(window, windows, value, mark, awaited.getAsLong(), context);
                 return;
             }
             addOvertaken(key, window, mark, OptionalLong.empty(), context);

@@ -13,11 +13,13 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.WindowUpdate;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.api.spi.StoredFormats;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +29,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What a late record of {@code left} causes must not depend on how far another partition or topic has been read. */
 class LateTurnsTest {
     private static final Windows HUNDREDS = Windows.tumbling(Duration.ofMillis(100));
+
+    private record Text(String get) implements Supplier<String> {}
 
     @ParameterizedTest
     @EnumSource
@@ -159,10 +163,64 @@ class LateTurnsTest {
         rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
         rig.send("left", "k", "a20", 30).send("left", "k", "a300", 20).send("left", otherSender(), "a4000", 40);
 
-        List<String> results = rig.watermark(200).results();
+        assertThat(rig.watermark(200).results())
+                .containsExactly("a CLOSED 4001", "a CORRECTION 4021", "a CORRECTION 4321");
+    }
 
-        assertThat(results).hasSize(3).startsWith("a CLOSED 4001").endsWith("a CORRECTION 4321");
-        KnownBug.expectFailure("KN12a", "4321", () -> assertThat(results.get(1)).isEqualTo("a CORRECTION 4021"));
+    @ParameterizedTest
+    @EnumSource
+    void itTakesThemInTheSameOrderAsOneThatHasACodec(Disruption disruption) {
+        Rig rig = chained(disruption, Text::new, Aggregate.of(Codecs.STRING, () -> "", (all, text) -> all + text.get()));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
+        rig.send("left", "k", "a2", 30).send("left", "k", "a3", 20).send("left", otherSender(), "a4", 40);
+
+        assertThat(rig.watermark(200).results()).containsExactly("a a1a4", "a a1a4a2", "a a1a2a3a4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NONE,100", "MOVE,3", "CRASH,3"})
+    void recordsThatCannotBeCopiedAlsoMakeOneCorrectionEach(Disruption disruption, int pairs) {
+        Rig rig = chained(disruption, text -> () -> text, sumOfTexts(new AtomicInteger()));
+
+        assertThat(resultsOfLateOnesAndPassingOnes(rig, pairs)).isEqualTo(rightResultsOf(pairs));
+    }
+
+    @Test
+    void aCopyThatItsAggregateTellsFromTheRecordIsNotUsed() {
+        Text late = new Text("a1");
+        Rig rig = chained(
+                Disruption.NONE,
+                text -> text.equals(late.get()) ? late : new Text(text),
+                Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> sum + (System.identityHashCode(text) == System.identityHashCode(late) ? 1 : 1_000)));
+
+        assertThat(resultsOfLateOnesAndPassingOnes(rig, 100)).isEqualTo(rightResultsOf(100));
+    }
+
+    @Test
+    void aBusyWindowDoesNotAddEachRecordToAllThatItHolds() {
+        AtomicInteger additions = new AtomicInteger();
+        Rig rig = chained(Disruption.NONE, Text::new, sumOfTexts(additions));
+
+        assertThat(resultsOfLateOnesAndPassingOnes(rig, 1_000)).isEqualTo(rightResultsOf(1_000));
+        assertThat(additions).hasValueLessThan(2_000 * 20);
+    }
+
+    @Test
+    void aRecordThatCannotBeCopiedTakesItsTurnAheadOfOneThatCameBeforeIt() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                3,
+                pipeline -> chainedWindow(pipeline, text -> () -> text, sumOfTexts(new AtomicInteger()))
+                        .byKey(Codecs.STRING)
+                        .window(Windows.tumbling(Duration.ofMillis(200)))
+                        .withUpdates()
+                        .reduce("second", (soFar, next) -> soFar + " " + next)
+                        .map(WindowUpdate::value)
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 500).send("left", "k", "a20", 30);
+        rig.send("left", otherSenderOf(3), "~", 400).send("left", otherSenderOf(3), "a300", 20);
+
+        assertThat(rig.watermark(600).results()).containsExactly("a 1", "a 1 301", "a 1 301 321");
     }
 
     @Test
@@ -261,6 +319,46 @@ class LateTurnsTest {
         assertThat(behind).containsExactly("k 10");
     }
 
+    private static <A> Rig chained(
+            Disruption disruption, Function<String, Supplier<String>> wrap, Aggregate<Supplier<String>, A> aggregate) {
+        return new Rig(disruption, 2, pipeline -> chainedWindow(pipeline, wrap, aggregate).to(Rig.OUT));
+    }
+
+    /** Its records have no codec. */
+    private static <A> Flow<String, String> chainedWindow(
+            Pipeline pipeline, Function<String, Supplier<String>> wrap, Aggregate<Supplier<String>, A> aggregate) {
+        return Rig.byLetter(left(pipeline))
+                .reduce("echo", (_, value) -> value)
+                .map(wrap)
+                .chained()
+                .window(HUNDREDS)
+                .withUpdates()
+                .aggregate("window", aggregate)
+                .map(update -> "" + update.value());
+    }
+
+    private static Aggregate<Supplier<String>, Long> sumOfTexts(AtomicInteger additions) {
+        return Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> {
+            additions.incrementAndGet();
+            return sum + amountOf(text.get());
+        });
+    }
+
+    /** Each late record counts 1, and is passed by one that counts 1,000. */
+    private static List<String> resultsOfLateOnesAndPassingOnes(Rig rig, int pairs) {
+        rig.watermark(0).send("left", "k", "~", 300);
+        for (int i = 0; i < pairs; i++) {
+            rig.send("left", "k", "a1", 30).send("left", otherSender(), "a1000", 40);
+        }
+        List<String> results = rig.watermark(200).results();
+        assertThat(rig.cells("echo", "a", StoredFormats.HELD.name())).isZero();
+        return results;
+    }
+
+    private static List<String> rightResultsOf(int pairs) {
+        return IntStream.rangeClosed(0, pairs).mapToObj(late -> "a " + (1_000 * pairs + late)).toList();
+    }
+
     private static List<String> joinedAndReduced(long tableMillis) {
         Rig rig = new Rig(
                 Disruption.NONE,
@@ -296,16 +394,20 @@ class LateTurnsTest {
 
     /** A key of the partition that {@code k} is not in. */
     private static String otherSender() {
+        return otherSenderOf(2);
+    }
+
+    private static String otherSenderOf(int partitions) {
         return IntStream.range(0, 99)
                 .mapToObj(number -> "k" + number)
-                .filter(key -> partitionOf(key) != partitionOf("k"))
+                .filter(key -> partitionOf(key, partitions) != partitionOf("k", partitions))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static int partitionOf(String key) {
+    private static int partitionOf(String key, int partitions) {
         byte[] bytes = Codecs.STRING.encode(key);
-        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, 2);
+        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, partitions);
     }
 
     private static long amountOf(String value) {

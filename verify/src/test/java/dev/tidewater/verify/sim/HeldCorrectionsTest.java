@@ -18,6 +18,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -74,7 +75,29 @@ class HeldCorrectionsTest {
         holdTwoCorrectionsAndOvertakeThem();
         changeTo(new Shape("window", false, new Numbers(), Extra.STAGE));
 
-        assertFinalBills("CLOSED 10 40", "CORRECTION 10 20 30 40", "CORRECTION 10 20 30 40");
+        assertFinalBills("CLOSED 10 40", "CORRECTION 10 20 40", "CORRECTION 10 20 30 40");
+    }
+
+    @Test
+    void aBusyWindowWaitsForACodecThatReadsWhatItHolds() {
+        job = staged(first.unmerged());
+        start();
+        holdACorrection(keyIn(0, 0));
+        IntStream.range(0, 99).forEach(_ -> job.send("uses", keyIn(0, 0), "20"));
+        job.world.timeline().runFor(5 * Timeline.SECONDS);
+        changeTo(new Shape("window", false, new Numbers(), Extra.STAGE));
+        job.completeChange();
+
+        assertFinalBills("CLOSED 10");
+        assertThat(job.operator.status().toString()).contains("give the codec its olderFormats()");
+
+        List<Machine> blocked = List.copyOf(job.cluster.workers());
+        Shape mended = new Shape("window", false, new NumbersOrTexts(), Extra.STAGE);
+        job.offer(listing(mended), List.of(), InputStarts.NONE, List.of("mended1", "mended2"));
+        blocked.forEach(Machine::kill);
+        job.world.timeline().runFor(60 * Timeline.SECONDS);
+
+        assertThat(job.bills).hasSize(101).last().isEqualTo("CORRECTION 10" + " 20".repeat(100));
     }
 
     @Test
@@ -225,7 +248,19 @@ class HeldCorrectionsTest {
         return pipeline.job();
     }
 
-    private static final class Numbers implements Codec<String> {
+    private static final class NumbersOrTexts extends Numbers {
+        @Override
+        public String decode(byte[] bytes, int offset, int length) {
+            return length == Long.BYTES ? super.decode(bytes, offset, length) : Codecs.STRING.decode(bytes, offset, length);
+        }
+
+        @Override
+        public Set<String> olderFormats() {
+            return Set.of(Codecs.STRING.format());
+        }
+    }
+
+    private static class Numbers implements Codec<String> {
         @Override
         public byte[] encode(String millis) {
             return Codecs.LONG.encode(Long.parseLong(millis));

@@ -22,11 +22,26 @@ final class Answers {
     void add(String topic, String key, String text) {
         boolean isResult = topic.equals(Graph.RESULTS.topic());
         if (isResult && recipe.endsWithUpdates()) {
-            lists.put("the last result of " + key + " for " + text.substring(0, text.indexOf('=')), List.of(text));
+            addUpdate(key + " for " + text.substring(0, text.indexOf('=')), text);
             return;
         }
-        List<String> list = lists.computeIfAbsent(isResult ? topic + " of " + key : topic, _ -> new ArrayList<>());
-        int place = isResult && recipe.isOrdered() ? list.size() : Collections.binarySearch(list, text);
+        addTo(isResult ? topic + " of " + key : topic, text, isResult && recipe.isOrdered());
+    }
+
+    /** The corrections of several senders come in any order, but each adds one record to the result before it. */
+    private void addUpdate(String window, String text) {
+        List<String> before = lists.put("the last result of " + window, List.of(text));
+        long sumBefore = before == null || text.endsWith("/1") ? 0 : sumIn(before.getFirst());
+        addTo("what the results of " + window + " have added", String.valueOf(sumIn(text) - sumBefore), false);
+    }
+
+    private static long sumIn(String update) {
+        return Long.parseLong(update.substring(update.indexOf('=') + 1, update.indexOf('/')));
+    }
+
+    private void addTo(String name, String text, boolean isOrdered) {
+        List<String> list = lists.computeIfAbsent(name, _ -> new ArrayList<>());
+        int place = isOrdered ? list.size() : Collections.binarySearch(list, text);
         list.add(place < 0 ? ~place : place, text);
     }
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +45,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         STAGE,
         JOIN
     }
+
+    private record Amount(long getAsLong) implements LongSupplier {}
 
     Graph next(Dice dice) {
         List<Detour> others =
@@ -83,6 +86,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             Step step = recipe.steps().get(i);
             if (step == Step.BROADCAST_LOOKUP) {
                 flow = flow.join(TARIFFS, _ -> Script.TARIFFS, Step::joined);
+            } else if (step == Step.UNMERGED_WINDOW && recipe.before(i).endsWith(Step.PASS)) {
+                flow = chainedUpdates("step" + i, flow);
             } else if (step != Step.REKEY) {
                 KeyedFlow<String, String> keyed = isRekeyed
                         ? flow.keyBy(Step::newKeyOf, Codecs.STRING, Codecs.STRING)
@@ -176,8 +181,14 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
                 .map(window -> Step.total(window.startMillis(), window.value()));
     }
 
-    private static Flow<String, String> updates(
-            String name, KeyedFlow<String, String> flow, Aggregate<String, Long> sum) {
+    /** Its records have no codec. Those of some keys are lambdas, of which it can keep no copy either. */
+    private static Flow<String, String> chainedUpdates(String name, Flow<String, String> flow) {
+        Flow<String, LongSupplier> amounts = flow.<LongSupplier>mapWithKey((key, text) ->
+                key.hashCode() % 2 == 0 ? new Amount(Step.amountOf(text)) : () -> Step.amountOf(text));
+        return updates(name, amounts.chained(), Aggregate.of(Codecs.LONG, () -> 0L, (sum, amount) -> sum + amount.getAsLong()));
+    }
+
+    private static <V> Flow<String, String> updates(String name, KeyedFlow<String, V> flow, Aggregate<V, Long> sum) {
         return flow.window(Windows.tumbling(Step.WINDOW))
                 .withUpdates()
                 .aggregate(name, sum)

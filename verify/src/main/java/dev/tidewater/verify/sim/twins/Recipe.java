@@ -79,6 +79,7 @@ public record Recipe(
         return traffic.growth() == Traffic.Growth.USES_GAIN_ONE
                         || troubles == Troubles.Kind.GROWTH_IN_TWO_STEPS
                         || Trait.LOOKUP_BEHIND_A_KEY_BY.isIn(this)
+                        || Trait.LATE_USES_IN_A_CHAINED_WINDOW.isIn(this)
                 ? 2
                 : 1;
     }

@@ -18,7 +18,7 @@ public enum Step {
     SESSION,
     UPDATING_WINDOW,
     ERASED_WINDOW,
-    /** A window with updates whose aggregate cannot merge. */
+    /** A window with updates whose aggregate cannot merge. Behind {@link #PASS} it is chained, and its records have no codec. */
     UNMERGED_WINDOW,
     /** A function that changes nothing. It gives a re-key its stage, and might have had state. */
     PASS,

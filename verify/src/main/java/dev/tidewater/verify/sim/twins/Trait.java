@@ -34,7 +34,8 @@ public enum Trait {
     LOST_TICKS,
     PAUSED_LEADER_AT_THE_GROWTH,
     GROWTH_IN_TWO_STEPS,
-    TURNS_AFTER_A_RAISE;
+    TURNS_AFTER_A_RAISE,
+    LATE_USES_IN_A_CHAINED_WINDOW;
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
@@ -62,6 +63,7 @@ public enum Trait {
                     LATE_RATES_AFTER_A_GROWTH,
                     LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE,
                     LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION,
+                    LATE_USES_IN_A_CHAINED_WINDOW,
                     TIMERS_IN_PROCESSING_TIME -> true;
             default -> false;
         };
@@ -111,6 +113,9 @@ public enum Trait {
                         && (traffic.growsUses() || !recipe.staysAtTheSource());
             case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION ->
                 traffic.allowsLateness() && recipe.has(Step::givesUpdates, Trait::hasFunctionBehindAKeyBy);
+            case LATE_USES_IN_A_CHAINED_WINDOW ->
+                traffic.allowsLateness()
+                        && recipe.has(Step.UNMERGED_WINDOW::equals, earlier -> earlier.endsWith(Step.PASS));
             case LATE_USES_WITH_A_TIME_TO_LIVE -> traffic.allowsLateness() && recipe.has(Step.EXPIRING_STATE);
             case TIMERS_IN_PROCESSING_TIME -> recipe.has(Step.WATCHDOG);
             case NODES_THAT_STALL -> recipe.troubles() == Troubles.Kind.STALLS && recipe.goesByArrival();
