@@ -31,6 +31,7 @@
 - [The console, and measuring for it](decisions/console.md)
 - [Copying a savepoint back while a job reads it](decisions/copying-a-savepoint-back.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
+- [Corrections of records that have no codec](decisions/corrections-without-a-codec.md)
 - [What an event costs after a growth: gates, families and the switch](decisions/cost-after-a-growth.md)
 - [Why the first version was cheaper, and what storing results once would gain](decisions/cost-against-the-first-version.md)
 - [Why an event costs three times as much at a steady rate](decisions/cost-at-a-steady-rate.md)

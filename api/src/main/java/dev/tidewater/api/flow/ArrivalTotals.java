@@ -56,7 +56,8 @@ final class ArrivalTotals<A> {
         return of(window, context)
                 .map(total -> store(
                         window,
-                        new Total<>(addition.to(total.value()), total.needsSnapshots(), total.hasSkipped(), total.held()),
+                        new Total<>(
+                                addition.to(total.value()), total.needsSnapshots(), total.hasSkipped(), total.held()),
                         context));
     }
 
@@ -67,7 +68,8 @@ final class ArrivalTotals<A> {
         } else {
             store(
                     window,
-                    new Total<>(total.value(), total.needsSnapshots(), total.hasSkipped() || isSkipped, total.held() - 1),
+                    new Total<>(
+                            total.value(), total.needsSnapshots(), total.hasSkipped() || isSkipped, total.held() - 1),
                     context);
         }
     }

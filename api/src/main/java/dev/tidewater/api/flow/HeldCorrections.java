@@ -167,7 +167,8 @@ final class HeldCorrections<V, A> {
 
     /** Empty if the record has been taken early. */
     Optional<Addition<A>> take(Ticket ticket, Context context) {
-        return remove(ticket, context).map(cell -> additionOf(ticket.number(), cell, takeRecord(ticket, cell, context), context));
+        return remove(ticket, context)
+                .map(cell -> additionOf(ticket.number(), cell, takeRecord(ticket, cell, context), context));
     }
 
     /** Gives up a record. If a total has that record already, only its correction is given up, and the window takes the total in the end. */
@@ -199,7 +200,10 @@ final class HeldCorrections<V, A> {
 
     /** Such a record changes no other snapshot, and as a rule none will pass it. A snapshot outlasts more upgrades than a copy does. */
     private boolean followsItsOnlySender(long window, Ticket ticket, Context context) {
-        return !merges() && !records.haveCodec() && rule.hasOneSender() && snapshots.areAllBefore(window, ticket, context);
+        return !merges()
+                && !records.haveCodec()
+                && rule.hasOneSender()
+                && snapshots.areAllBefore(window, ticket, context);
     }
 
     private Optional<Cell<A>> remove(Ticket ticket, Context context) {
@@ -239,19 +243,21 @@ final class HeldCorrections<V, A> {
         }
         boolean hasSnapshot = snapshots.take(window, number, own, context);
         totals.onReleased(window, false, context);
-        // An upgrade may have changed what a record means, and a snapshot or a total was made by the code that the record met.
-        boolean isSound = own.isPresent()
-                && record.stream().allMatch(value -> records.gives(cell.value(), value));
+        // An upgrade may have changed what a record means, and a snapshot or a total was made by the code that the
+        // record met.
+        boolean isSound = own.isPresent() && record.stream().allMatch(value -> records.gives(cell.value(), value));
         if (total.awaitsOnlyOne() && (rule.keepsSequence() || total.hasSkipped() || !isSound)) {
             return soFar -> aggregate.copyOf(total.value());
         }
         if (hasSnapshot && !isSound) {
             return soFar -> Objects.requireNonNull(cell.reported());
         }
-        return own.orElseThrow(() -> new IllegalStateException("state " + cells.name()
-                + " holds a late record that this code cannot read, so the value of its correction is not known. Nothing is lost:"
-                + " if an upgrade has changed the records' class or codec, go back, or give the codec its olderFormats();"
-                + " or give the window's aggregate a merging(...). A skip of the record's timer gives up only that correction"));
+        return own.orElseThrow(
+                () -> new IllegalStateException(
+                        "state " + cells.name()
+                                + " holds a late record that this code cannot read, so the value of its correction is not known. Nothing is lost:"
+                                + " if an upgrade has changed the records' class or codec, go back, or give the codec its olderFormats();"
+                                + " or give the window's aggregate a merging(...). A skip of the record's timer gives up only that correction"));
     }
 
     private Optional<Total<A>> totalOf(Cell<A> cell, Context context) {

@@ -1,18 +1,13 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lists one operator's {@link HeldCorrections} by window, origin and generation, so that a record reads only those that it overtakes.

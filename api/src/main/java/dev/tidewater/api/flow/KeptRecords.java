@@ -40,7 +40,8 @@ final class KeptRecords<V, A> {
 
         private static boolean isVersionOf(String reader, String stored) {
             return reader.equals(stored)
-                    || (RecordFormat.areVersions(reader, stored) && RecordFormat.obstacle(reader, stored).isEmpty());
+                    || (RecordFormat.areVersions(reader, stored)
+                            && RecordFormat.obstacle(reader, stored).isEmpty());
         }
     }
 

@@ -113,7 +113,8 @@ final class ObjectCopies {
             }
             Object object = blank(now);
             for (Map.Entry<String, Field> field : fields.entrySet()) {
-                field.getValue().set(object, valueOf(field.getKey(), field.getValue().getType()));
+                field.getValue()
+                        .set(object, valueOf(field.getKey(), field.getValue().getType()));
             }
             return object;
         }
@@ -137,7 +138,10 @@ final class ObjectCopies {
         private static Object blank(Class<?> type) throws ReflectiveOperationException {
             Class<?> factory = Class.forName("sun.reflect.ReflectionFactory");
             Object constructor = factory.getMethod("newConstructorForSerialization", Class.class, Constructor.class)
-                    .invoke(factory.getMethod("getReflectionFactory").invoke(null), type, Object.class.getConstructor());
+                    .invoke(
+                            factory.getMethod("getReflectionFactory").invoke(null),
+                            type,
+                            Object.class.getConstructor());
             return ((Constructor<?>) constructor).newInstance();
         }
     }

@@ -95,8 +95,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         this.earlyMillis = earlyMillis;
         this.latenessMillis = latenessMillis;
         this.rule = rule;
-        this.held =
-                new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, recordCodec);
+        this.held = new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, recordCodec);
         this.aggregate = aggregate;
         this.next = next;
     }

@@ -54,7 +54,8 @@ class KeptRecordsTest {
     private record Child(Account parent) {}
 
     private static final First FIRST = new First("m", 7);
-    private static final Aggregate<Object, String> TEXT = Aggregate.of(Codecs.STRING, () -> "", (all, next) -> all + next);
+    private static final Aggregate<Object, String> TEXT =
+            Aggregate.of(Codecs.STRING, () -> "", (all, next) -> all + next);
     private static final Aggregate<Object, Long> COUNT = Aggregate.count();
 
     private final KeptRecords<Object, String> copies = new KeptRecords<>(null, TEXT);
@@ -69,7 +70,9 @@ class KeptRecordsTest {
                 new Either.Left<>(new BigDecimal("1.50")),
                 Instant.EPOCH);
 
-        assertThat(copies.write(record, record.toString(), 1).flatMap(bytes -> copies.read(bytes, record.toString())).map(Object::toString))
+        assertThat(copies.write(record, record.toString(), 1)
+                        .flatMap(bytes -> copies.read(bytes, record.toString()))
+                        .map(Object::toString))
                 .contains(record.toString());
     }
 
@@ -103,18 +106,24 @@ class KeptRecordsTest {
 
     @Test
     void aLaterCodecIsGivenOnlyWhatItCanRead() {
-        assertThat(readBy(Codecs.record(First.class), Codecs.record(Wider.class))).contains(new Wider("m", 7, 0));
-        assertThat(readBy(Codecs.record(First.class), JsonCodec.of(First.class))).isEmpty();
+        assertThat(readBy(Codecs.record(First.class), Codecs.record(Wider.class)))
+                .contains(new Wider("m", 7, 0));
+        assertThat(readBy(Codecs.record(First.class), JsonCodec.of(First.class)))
+                .isEmpty();
         assertThat(readBy(JsonCodec.of(First.class), JsonCodec.of(First.class))).contains(FIRST);
         assertThat(readBy(JsonCodec.of(First.class), JsonCodec.of(Other.class))).isEmpty();
     }
 
     @Test
     void itMayLackAFieldOnlyIfThatDidNotCount() {
-        byte[] bytes = new KeptRecords<>(Codecs.record(First.class), TEXT).write(FIRST, FIRST.toString(), 1).orElseThrow();
+        byte[] bytes = new KeptRecords<>(Codecs.record(First.class), TEXT)
+                .write(FIRST, FIRST.toString(), 1)
+                .orElseThrow();
 
-        assertThat(new KeptRecords<>(Codecs.record(Fewer.class), TEXT).read(bytes, FIRST.toString())).isEmpty();
-        assertThat(readBy(Codecs.record(First.class), Codecs.record(Fewer.class))).contains(new Fewer("m"));
+        assertThat(new KeptRecords<>(Codecs.record(Fewer.class), TEXT).read(bytes, FIRST.toString()))
+                .isEmpty();
+        assertThat(readBy(Codecs.record(First.class), Codecs.record(Fewer.class)))
+                .contains(new Fewer("m"));
     }
 
     /** @param later the name of the class as an upgrade has left it, which is as long as the first */
@@ -124,6 +133,8 @@ class KeptRecordsTest {
     }
 
     private static <T> Optional<T> readBy(Codec<First> writer, Codec<T> reader) {
-        return new KeptRecords<>(writer, COUNT).write(FIRST, 1L, 1).flatMap(bytes -> new KeptRecords<>(reader, COUNT).read(bytes, 1L));
+        return new KeptRecords<>(writer, COUNT)
+                .write(FIRST, 1L, 1)
+                .flatMap(bytes -> new KeptRecords<>(reader, COUNT).read(bytes, 1L));
     }
 }

@@ -170,7 +170,8 @@ class LateTurnsTest {
     @ParameterizedTest
     @EnumSource
     void itTakesThemInTheSameOrderAsOneThatHasACodec(Disruption disruption) {
-        Rig rig = chained(disruption, Text::new, Aggregate.of(Codecs.STRING, () -> "", (all, text) -> all + text.get()));
+        Rig rig =
+                chained(disruption, Text::new, Aggregate.of(Codecs.STRING, () -> "", (all, text) -> all + text.get()));
         rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
         rig.send("left", "k", "a2", 30).send("left", "k", "a3", 20).send("left", otherSender(), "a4", 40);
 
@@ -191,7 +192,11 @@ class LateTurnsTest {
         Rig rig = chained(
                 Disruption.NONE,
                 text -> text.equals(late.get()) ? late : new Text(text),
-                Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> sum + (System.identityHashCode(text) == System.identityHashCode(late) ? 1 : 1_000)));
+                Aggregate.of(
+                        Codecs.LONG,
+                        () -> 0L,
+                        (sum, text) ->
+                                sum + (System.identityHashCode(text) == System.identityHashCode(late) ? 1 : 1_000)));
 
         assertThat(resultsOfLateOnesAndPassingOnes(rig, 100)).isEqualTo(rightResultsOf(100));
     }
@@ -321,7 +326,10 @@ class LateTurnsTest {
 
     private static <A> Rig chained(
             Disruption disruption, Function<String, Supplier<String>> wrap, Aggregate<Supplier<String>, A> aggregate) {
-        return new Rig(disruption, 2, pipeline -> chainedWindow(pipeline, wrap, aggregate).to(Rig.OUT));
+        return new Rig(
+                disruption,
+                2,
+                pipeline -> chainedWindow(pipeline, wrap, aggregate).to(Rig.OUT));
     }
 
     /** Its records have no codec. */
@@ -356,7 +364,9 @@ class LateTurnsTest {
     }
 
     private static List<String> rightResultsOf(int pairs) {
-        return IntStream.rangeClosed(0, pairs).mapToObj(late -> "a " + (1_000 * pairs + late)).toList();
+        return IntStream.rangeClosed(0, pairs)
+                .mapToObj(late -> "a " + (1_000 * pairs + late))
+                .toList();
     }
 
     private static List<String> joinedAndReduced(long tableMillis) {

@@ -251,7 +251,9 @@ class HeldCorrectionsTest {
     private static final class NumbersOrTexts extends Numbers {
         @Override
         public String decode(byte[] bytes, int offset, int length) {
-            return length == Long.BYTES ? super.decode(bytes, offset, length) : Codecs.STRING.decode(bytes, offset, length);
+            return length == Long.BYTES
+                    ? super.decode(bytes, offset, length)
+                    : Codecs.STRING.decode(bytes, offset, length);
         }
 
         @Override

@@ -183,9 +183,12 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
 
     /** Its records have no codec. Those of some keys are lambdas, of which it can keep no copy either. */
     private static Flow<String, String> chainedUpdates(String name, Flow<String, String> flow) {
-        Flow<String, LongSupplier> amounts = flow.<LongSupplier>mapWithKey((key, text) ->
-                key.hashCode() % 2 == 0 ? new Amount(Step.amountOf(text)) : () -> Step.amountOf(text));
-        return updates(name, amounts.chained(), Aggregate.of(Codecs.LONG, () -> 0L, (sum, amount) -> sum + amount.getAsLong()));
+        Flow<String, LongSupplier> amounts = flow.<LongSupplier>mapWithKey(
+                (key, text) -> key.hashCode() % 2 == 0 ? new Amount(Step.amountOf(text)) : () -> Step.amountOf(text));
+        return updates(
+                name,
+                amounts.chained(),
+                Aggregate.of(Codecs.LONG, () -> 0L, (sum, amount) -> sum + amount.getAsLong()));
     }
 
     private static <V> Flow<String, String> updates(String name, KeyedFlow<String, V> flow, Aggregate<V, Long> sum) {
