@@ -11,8 +11,8 @@ The fix found a fourth place: after `skip-record` had given up one correction, e
 
 **Cause.** The window could store neither the record nor a part that it could merge later, so it had only its total.
 
-**Fix.** It keeps a copy of a record that has no codec, and snapshots for one that cannot be copied or that an upgrade may make unreadable. The total serves only the last correction.
+**Fix.** A record with no codec gets a snapshot, to which every record that passes it is added. A changed codec reads the held records by the rule for stored formats. The total serves only the last correction.
 [The decision](../decisions/corrections-without-a-codec.md) also lists the cases in which no value can be known, where the call now fails.
 
-**Tests.** `LateTurnsTest.aWindowWithNeitherAMergeNorACodecForItsRecordsAlsoAddsOneRecordInEachCorrection` and those after it, `RekeyedStageTest.eachOfThemAddsOneRecord`, `HeldCorrectionsTest.aNewCodecIsNotGivenTheBytesOfAHeldRecord`
+**Tests.** `LateTurnsTest.aWindowWithNeitherAMergeNorACodecForItsRecordsAlsoAddsOneRecordInEachCorrection` and those after it, `RekeyedStageTest.eachOfThemAddsOneRecord`, the upgrades in `HeldCorrectionsTest`
 and `SkipsInOperatorsTest.theCorrectionsAfterASkippedOneDoNotShowLaterRecords`. The check of twins had compared only a window's last result. It now compares what each result adds, and has the trait `LATE_USES_IN_A_CHAINED_WINDOW`.

@@ -70,12 +70,6 @@ public final class Aggregate<V, A> {
         return codec.decode(bytes, 0, bytes.length);
     }
 
-    /** The one that knows the classes of its records. */
-    @Nullable
-    ClassLoader loader() {
-        return add.getClass().getClassLoader();
-    }
-
     Optional<BinaryOperator<A>> merge() {
         return Optional.ofNullable(merge);
     }

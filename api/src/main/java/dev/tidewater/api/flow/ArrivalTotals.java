@@ -12,11 +12,10 @@ import java.util.Optional;
  */
 final class ArrivalTotals<A> {
     /**
-     * @param needsSnapshots whether the window has held a record that it could not keep
      * @param hasSkipped whether it has a record whose correction was skipped, and which the window therefore lacks
      * @param held how many of its records are held
      */
-    record Total<A>(A value, boolean needsSnapshots, boolean hasSkipped, long held) {
+    record Total<A>(A value, boolean hasSkipped, long held) {
         boolean awaitsOnlyOne() {
             return held == 1;
         }
@@ -35,30 +34,27 @@ final class ArrivalTotals<A> {
 
     Optional<Total<A>> of(long window, Context context) {
         return Optional.ofNullable(context.state(cells).get(numberOf(window)))
-                .map(cell -> new Total<>(cell.value(), cell.isReported(), cell.isClosed(), cell.revision()));
+                .map(cell -> new Total<>(cell.value(), cell.isClosed(), cell.revision()));
     }
 
-    /** Adds a record that is about to be held, and returns the new total. The first begins with the window's own value. */
-    Total<A> addHeld(long window, Addition<A> addition, boolean needsSnapshot, Context context) {
-        Total<A> before = of(window, context).orElse(null);
-        if (before == null) {
-            Cell<A> own = context.state(cells).get(window);
-            A value = addition.to(own == null ? null : aggregate.copyOf(own.value()));
-            return store(window, new Total<>(value, needsSnapshot, false, 1), context);
+    /** Adds a record that is about to be held, and returns whether it is the only one. The first begins with the window's own value. */
+    boolean addHeld(long window, Addition<A> addition, Context context) {
+        Total<A> total = of(window, context).orElse(null);
+        if (total != null) {
+            store(window, new Total<>(addition.to(total.value()), total.hasSkipped(), total.held() + 1), context);
+            return false;
         }
-        A value = addition.to(before.value());
-        boolean needsSnapshots = before.needsSnapshots() || needsSnapshot;
-        return store(window, new Total<>(value, needsSnapshots, before.hasSkipped(), before.held() + 1), context);
+        Cell<A> own = context.state(cells).get(window);
+        store(window, new Total<>(addition.to(own == null ? null : aggregate.copyOf(own.value())), false, 1), context);
+        return true;
     }
 
-    /** Adds a record that the window takes at once, if the window has a total, and returns the new one. */
-    Optional<Total<A>> addPassing(long window, Addition<A> addition, Context context) {
-        return of(window, context)
-                .map(total -> store(
-                        window,
-                        new Total<>(
-                                addition.to(total.value()), total.needsSnapshots(), total.hasSkipped(), total.held()),
-                        context));
+    /** Adds a record that the window takes at once, and returns whether the window has a total. */
+    boolean addPassing(long window, Addition<A> addition, Context context) {
+        Optional<Total<A>> before = of(window, context);
+        before.ifPresent(total ->
+                store(window, new Total<>(addition.to(total.value()), total.hasSkipped(), total.held()), context));
+        return before.isPresent();
     }
 
     void onReleased(long window, boolean isSkipped, Context context) {
@@ -66,26 +62,14 @@ final class ArrivalTotals<A> {
         if (total.awaitsOnlyOne()) {
             context.state(cells).remove(numberOf(window));
         } else {
-            store(
-                    window,
-                    new Total<>(
-                            total.value(), total.needsSnapshots(), total.hasSkipped() || isSkipped, total.held() - 1),
-                    context);
+            store(window, new Total<>(total.value(), total.hasSkipped() || isSkipped, total.held() - 1), context);
         }
     }
 
     /** The value is copied, since it may be a record that the window's own cell has too. */
-    private Total<A> store(long window, Total<A> total, Context context) {
-        context.state(cells)
-                .put(
-                        numberOf(window),
-                        new Cell<>(
-                                aggregate.copyOf(total.value()),
-                                null,
-                                total.needsSnapshots(),
-                                total.hasSkipped(),
-                                total.held()));
-        return total;
+    private void store(long window, Total<A> total, Context context) {
+        A value = aggregate.copyOf(total.value());
+        context.state(cells).put(numberOf(window), new Cell<>(value, null, false, total.hasSkipped(), total.held()));
     }
 
     private static long numberOf(long window) {

@@ -13,7 +13,6 @@ final class CorrectionRule {
     private final boolean isBehindErasure;
     private final boolean merges;
     private final Arrival arrival;
-    private final boolean hasOneSender;
     private final int depth;
     /** What its results lead to is known only once the job is whole. */
     private @Nullable StagePlan<?, ?> stage;
@@ -21,14 +20,12 @@ final class CorrectionRule {
     /**
      * @param isBehindErasure which gives it each record in its turn already
      * @param merges whether its aggregate can
-     * @param hasOneSender see {@link Route#keepsSourceKey}
      * @param depth see {@link Chain}
      */
-    CorrectionRule(boolean isBehindErasure, boolean merges, Arrival arrival, boolean hasOneSender, int depth) {
+    CorrectionRule(boolean isBehindErasure, boolean merges, Arrival arrival, int depth) {
         this.isBehindErasure = isBehindErasure;
         this.merges = merges;
         this.arrival = arrival;
-        this.hasOneSender = hasOneSender;
         this.depth = depth;
     }
 
@@ -48,10 +45,6 @@ final class CorrectionRule {
     /** Whether its records build on each other, so that its last result must have them in the order of their arrival. */
     boolean keepsSequence() {
         return arrival == Arrival.SEQUENCED;
-    }
-
-    boolean hasOneSender() {
-        return hasOneSender;
     }
 
     /**

@@ -28,13 +28,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Its aggregate is merged.
- *   <li>The record itself is added, if it could be {@linkplain KeptRecords kept} and can still be read.
+ *   <li>The record itself is added, if it has a codec and so was {@linkplain KeptRecords kept}.
  *   <li>The window takes the record's {@linkplain HeldSnapshots snapshot}.
  *   <li>The window takes its total, if no other record is held.
  * </ol>
  *
- * <p>If none is open the call fails, since any value that it could give would show other records too. Snapshots take quadratic time, so a busy
- * window drops them unless it holds a record that it could not keep.
+ * <p>If none is open the call fails, since any value that it could give would show other records too.
  */
 final class HeldCorrections<V, A> {
     /** What a held record does to one of its windows. */
@@ -51,18 +50,12 @@ final class HeldCorrections<V, A> {
 
     private static final long INDEXED = UNINDEXED + (1L << 60);
 
-    /** How much a record may rewrite of snapshots that are only kept in case of an upgrade. It bounds their cost, and changes no answer. */
-    private static final int MAX_SPARE_SNAPSHOT_BYTES = 4096;
-
-    /** About what a snapshot takes besides its value. */
-    private static final int CELL_BYTES = 64;
-
     private final MapSpec<Long, Cell<A>> cells;
     private final String tagStart;
     private final Aggregate<? super V, A> aggregate;
     private final CorrectionRule rule;
     private final HeldIndex index;
-    private final KeptRecords<V, A> records;
+    private final KeptRecords<V> records;
     private final HeldSnapshots<A> snapshots;
     private final ArrivalTotals<A> totals;
 
@@ -78,13 +71,12 @@ final class HeldCorrections<V, A> {
         this.aggregate = aggregate;
         this.rule = rule;
         this.index = new HeldIndex(cells.name());
-        this.records = new KeptRecords<>(recordCodec, aggregate);
+        this.records = new KeptRecords<>(recordCodec);
         this.snapshots = new HeldSnapshots<>(cells, aggregate);
         this.totals = new ArrivalTotals<>(cells, aggregate);
     }
 
-    /** @param windows how many the record is in */
-    void hold(long window, int windows, V value, SourceMark mark, long dueMillis, Context context) {
+    void hold(long window, V value, SourceMark mark, long dueMillis, Context context) {
         boolean isIndexed = StoredFormats.holdsEveryCorrection(context);
         long first = firstNumberOf(isIndexed ? INDEXED : UNINDEXED, mark.origin(), mark.generation());
         long number = context.state(cells)
@@ -95,19 +87,15 @@ final class HeldCorrections<V, A> {
                 .orElse(first);
         Ticket ticket = new Ticket(dueMillis, mark, number, context.timestampMillis());
         A alone = aggregate.copyOf(aggregate.add(null, value));
-        Optional<byte[]> record = merges() ? Optional.empty() : records.write(value, alone, windows);
         if (isIndexed) {
-            index.put(window, mark, number, record.orElse(HeldIndex.NO_RECORD), context);
+            index.put(window, mark, number, merges() ? KeptRecords.NONE : records.write(value), context);
         }
         A snapshot = null;
         if (rule.needsTotal()) {
             Addition<A> addition = soFar -> aggregate.add(soFar, value);
-            Total<A> total = totals.addHeld(window, addition, !merges() && record.isEmpty(), context);
-            if ((total.awaitsOnlyOne() || snapshots.exist(window, context))
-                    && (keepsSnapshots(total) || followsItsOnlySender(window, ticket, context))) {
+            boolean isFirst = totals.addHeld(window, addition, context);
+            if (isFirst ? !merges() && !records.haveCodec() : needsSnapshots(window, context)) {
                 snapshot = snapshots.insert(window, ticket, addition, context);
-            } else {
-                snapshots.drop(window, context);
             }
         }
         context.state(cells).put(number, new Cell<>(alone, snapshot, false, rule.needsTotal(), window));
@@ -116,16 +104,11 @@ final class HeldCorrections<V, A> {
 
     /** Is told of each record that a window takes without holding it. */
     void onPassed(long window, Addition<A> addition, Context context) {
-        if (!StoredFormats.holdsEveryCorrection(context)) {
-            return;
+        if (StoredFormats.holdsEveryCorrection(context)
+                && totals.addPassing(window, addition, context)
+                && needsSnapshots(window, context)) {
+            snapshots.addToAll(window, addition, context);
         }
-        totals.addPassing(window, addition, context).ifPresent(total -> {
-            if (keepsSnapshots(total)) {
-                snapshots.addToAll(window, addition, context);
-            } else {
-                snapshots.drop(window, context);
-            }
-        });
     }
 
     /**
@@ -140,7 +123,7 @@ final class HeldCorrections<V, A> {
         for (Map.Entry<Long, Cell<A>> entry :
                 context.state(cells).entries(firstNumberOf(UNINDEXED, mark.origin(), 0), until)) {
             if (entry.getValue().revision() == window) {
-                takeEarly(entry.getKey(), HeldIndex.NO_RECORD, context).ifPresent(adder);
+                takeEarly(entry.getKey(), KeptRecords.NONE, context).ifPresent(adder);
             }
         }
         if (StoredFormats.holdsEveryCorrection(context)) {
@@ -191,19 +174,12 @@ final class HeldCorrections<V, A> {
         return aggregate.merge().isPresent();
     }
 
-    private boolean keepsSnapshots(Total<A> total) {
-        return !merges()
-                && (total.needsSnapshots()
-                        || total.held() * (CELL_BYTES + aggregate.codec().encode(total.value()).length)
-                                <= MAX_SPARE_SNAPSHOT_BYTES);
-    }
-
-    /** Such a record changes no other snapshot, and as a rule none will pass it. A snapshot outlasts more upgrades than a copy does. */
-    private boolean followsItsOnlySender(long window, Ticket ticket, Context context) {
-        return !merges()
-                && !records.haveCodec()
-                && rule.hasOneSender()
-                && snapshots.areAllBefore(window, ticket, context);
+    /** Whether a window has snapshots to keep up. It drops them once an upgrade has given its aggregate a merge. */
+    private boolean needsSnapshots(long window, Context context) {
+        if (merges()) {
+            snapshots.drop(window, context);
+        }
+        return !merges() && snapshots.exist(window, context);
     }
 
     private Optional<Cell<A>> remove(Ticket ticket, Context context) {
@@ -215,7 +191,7 @@ final class HeldCorrections<V, A> {
     private byte[] takeRecord(Ticket ticket, Cell<A> cell, Context context) {
         return ticket.number() >= INDEXED
                 ? index.take(cell.revision(), ticket.mark(), ticket.number(), context)
-                : HeldIndex.NO_RECORD;
+                : KeptRecords.NONE;
     }
 
     private Optional<Addition<A>> takeEarly(long number, byte[] record, Context context) {
@@ -230,11 +206,10 @@ final class HeldCorrections<V, A> {
     private Addition<A> additionOf(long number, Cell<A> cell, byte[] bytes, Context context) {
         long window = cell.revision();
         Total<A> total = totalOf(cell, context).orElse(null);
-        Optional<V> record = merges() ? Optional.empty() : records.read(bytes, cell.value());
         Optional<Addition<A>> own = aggregate
                 .merge()
                 .map(merge -> merging(merge, cell.value()))
-                .or(() -> record.map(value -> soFar -> aggregate.add(soFar, value)));
+                .or(() -> records.read(bytes).map(value -> soFar -> aggregate.add(soFar, value)));
         if (total == null) {
             Addition<A> addition = own.orElseThrow(() -> new IllegalStateException("state " + cells.name()
                     + " holds a late record as an aggregate; give the window's aggregate its merging(...) back"));
@@ -243,20 +218,17 @@ final class HeldCorrections<V, A> {
         }
         boolean hasSnapshot = snapshots.take(window, number, own, context);
         totals.onReleased(window, false, context);
-        // An upgrade may have changed what a record means, and a snapshot or a total was made by the code that the
-        // record met.
-        boolean isSound = own.isPresent() && record.stream().allMatch(value -> records.gives(cell.value(), value));
-        if (total.awaitsOnlyOne() && (rule.keepsSequence() || total.hasSkipped() || !isSound)) {
+        if (total.awaitsOnlyOne() && (rule.keepsSequence() || total.hasSkipped() || own.isEmpty())) {
             return soFar -> aggregate.copyOf(total.value());
         }
-        if (hasSnapshot && !isSound) {
+        if (own.isEmpty() && hasSnapshot) {
             return soFar -> Objects.requireNonNull(cell.reported());
         }
         return own.orElseThrow(
                 () -> new IllegalStateException(
                         "state " + cells.name()
-                                + " holds a late record that this code cannot read, so the value of its correction is not known. Nothing is lost:"
-                                + " if an upgrade has changed the records' class or codec, go back, or give the codec its olderFormats();"
+                                + " holds a late record for which this code has no codec, so the value of its correction is not known. Nothing is lost:"
+                                + " if an upgrade has changed the records' codec, go back, or give the codec its olderFormats();"
                                 + " or give the window's aggregate a merging(...). A skip of the record's timer gives up only that correction"));
     }
 

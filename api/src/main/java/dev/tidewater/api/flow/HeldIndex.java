@@ -14,8 +14,6 @@ import java.util.Map;
  * An entry also has the bytes of its {@linkplain KeptRecords record}, or none. The entries are in {@link StoredFormats#HELD}.
  */
 final class HeldIndex {
-    static final byte[] NO_RECORD = {};
-
     private final byte[] owner;
 
     /** @param state the name of the map that has the cells */
@@ -29,7 +27,7 @@ final class HeldIndex {
 
     byte[] take(long window, SourceMark mark, long number, Context context) {
         byte[] key = keyOf(window, mark.origin(), mark.generation(), number);
-        byte[] record = entries(context).getOrDefault(key, NO_RECORD);
+        byte[] record = entries(context).getOrDefault(key, KeptRecords.NONE);
         entries(context).remove(key);
         return record;
     }

@@ -1,12 +1,12 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
 import dev.tidewater.api.flow.UpdatingWindows.Addition;
 import dev.tidewater.api.flow.UpdatingWindows.Cell;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,8 +17,8 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * For each of a window's {@link HeldCorrections}, the value that the window will have after that record's turn. A snapshot needs no codec
- * but the aggregate's, which every upgrade checks. Its price is that a record must be added to the snapshots of all whose turns come later.
+ * For each of a window's {@link HeldCorrections}, the value that the window will have after that record's turn. Snapshots serve
+ * records that have no codec. Their price is that a record must be added to the snapshots of all whose turns come later, within its own call.
  *
  * <p>Say that a sum of 1 holds 20 and 300. Their snapshots are 21 and 321. When 4,000 passes them, they become 4,021 and 4,321.
  *
@@ -40,14 +40,9 @@ final class HeldSnapshots<A> {
         return from(startOf(window), window, context).first().isPresent();
     }
 
-    /** Whether no snapshot would have to change for a record with this turn. */
-    boolean areAllBefore(long window, Ticket ticket, Context context) {
-        return from(keyOf(window, ticket), window, context).first().isEmpty();
-    }
-
     /** Lists a record that is about to be held, and returns the snapshot for its cell. */
     A insert(long window, Ticket ticket, Addition<A> addition, Context context) {
-        byte[] key = keyOf(window, ticket);
+        byte[] key = placeOf(window, ticket, context);
         from(key, window, context).forEach(later -> addTo(numberIn(later), addition, context));
         A before = list(context)
                 .scan(startOf(window), key)
@@ -57,7 +52,7 @@ final class HeldSnapshots<A> {
                 .or(() -> Optional.ofNullable(context.state(cells).get(window)).map(Cell::value))
                 .map(aggregate::copyOf)
                 .orElse(null);
-        list(context).put(key, Codecs.LONG.encode(ticket.number()));
+        list(context).put(key, ticket.toBytes());
         return aggregate.copyOf(addition.to(before));
     }
 
@@ -105,30 +100,42 @@ final class HeldSnapshots<A> {
         return list(context).scan(key, endOf(window));
     }
 
-    /** The generation comes first, since a moved key's earlier records are taken before its later ones whatever they wait for. */
-    private byte[] keyOf(long window, Ticket ticket) {
-        return keyOf(window, ticket.mark().generation(), ticket.toBytes());
+    /** A record's place is that of its ticket, but never before one that its key has sent before a growth moved it. */
+    private byte[] placeOf(long window, Ticket ticket, Context context) {
+        SourceMark mark = ticket.mark();
+        byte[] after = startOf(window);
+        for (Map.Entry<byte[], byte[]> later : from(concat(after, ticket.toBytes()), window, context)) {
+            SourceMark other = Ticket.read(later.getValue()).mark();
+            if (other.origin() == mark.origin() && other.generation() < mark.generation()) {
+                after = later.getKey();
+            }
+        }
+        return concat(after, ticket.toBytes());
     }
 
     private byte[] startOf(long window) {
-        return keyOf(window, 0, new byte[0]);
+        return ByteBuffer.allocate(owner.length + Long.BYTES + 1)
+                .put(owner)
+                .putLong(window)
+                .put((byte) 0)
+                .array();
     }
 
     private byte[] endOf(long window) {
-        return keyOf(window, -1, new byte[0]);
+        byte[] end = startOf(window);
+        end[end.length - 1]++;
+        return end;
     }
 
-    private byte[] keyOf(long window, int generation, byte[] turn) {
-        return ByteBuffer.allocate(owner.length + Long.BYTES + Integer.BYTES + turn.length)
-                .put(owner)
-                .putLong(window)
-                .putInt(generation)
-                .put(turn)
+    private static byte[] concat(byte[] start, byte[] rest) {
+        return ByteBuffer.allocate(start.length + rest.length)
+                .put(start)
+                .put(rest)
                 .array();
     }
 
     private static long numberIn(Map.Entry<byte[], byte[]> entry) {
-        return Codecs.LONG.decode(entry.getValue(), 0, Long.BYTES);
+        return Ticket.read(entry.getValue()).number();
     }
 
     private static MapState<byte[], byte[]> list(Context context) {

@@ -218,7 +218,7 @@ public final class KeyedFlow<K, V> {
     /** The rule for a window with updates that is about to be attached. The windows before it then give it their records' turns. */
     CorrectionRule correctionRule(boolean merges) {
         senders().forEach(sender -> sender.leadToTurnsAt(route.home() == null ? Integer.MAX_VALUE : route.depth()));
-        return new CorrectionRule(isErased(), merges, arrival(), route.keepsSourceKey(), route.depth());
+        return new CorrectionRule(isErased(), merges, arrival(), route.depth());
     }
 
     /** Null if the values have none, or have the codec of an input, which need not be able to write. */

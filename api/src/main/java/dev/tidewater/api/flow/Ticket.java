@@ -22,7 +22,7 @@ record Ticket(long dueMillis, SourceMark mark, long number, long ownMillis) {
         return read(HexFormat.of().parseHex(timer.tag().substring(tagStart.length())));
     }
 
-    private static Ticket read(byte[] bytes) {
+    static Ticket read(byte[] bytes) {
         ByteBuffer in = ByteBuffer.wrap(bytes).position(Long.BYTES);
         return new Ticket(in.getLong() ^ Long.MIN_VALUE, SourceMark.readFrom(in), in.getLong(), in.getLong());
     }

@@ -188,8 +188,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         if (mark != null && rule.canHold(context)) {
             OptionalLong awaited = rule.awaitedBy(mark, dueMillis(CLOSE, window), context);
             if (awaited.isPresent()) {
-                int windows = (int) tiling.windowsOf(context.timestampMillis()).count();
-                held.hold(window, windows, value, mark, awaited.getAsLong(), context);
+                held.hold(window, value, mark, awaited.getAsLong(), context);
                 return;
             }
             addOvertaken(key, window, mark, OptionalLong.empty(), context);

@@ -17,9 +17,6 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +26,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What a late record of {@code left} causes must not depend on how far another partition or topic has been read. */
 class LateTurnsTest {
     private static final Windows HUNDREDS = Windows.tumbling(Duration.ofMillis(100));
-
-    private record Text(String get) implements Supplier<String> {}
 
     @ParameterizedTest
     @EnumSource
@@ -168,54 +163,27 @@ class LateTurnsTest {
     }
 
     @ParameterizedTest
-    @EnumSource
-    void itTakesThemInTheSameOrderAsOneThatHasACodec(Disruption disruption) {
-        Rig rig =
-                chained(disruption, Text::new, Aggregate.of(Codecs.STRING, () -> "", (all, text) -> all + text.get()));
-        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
-        rig.send("left", "k", "a2", 30).send("left", "k", "a3", 20).send("left", otherSender(), "a4", 40);
-
-        assertThat(rig.watermark(200).results()).containsExactly("a a1a4", "a a1a4a2", "a a1a2a3a4");
-    }
-
-    @ParameterizedTest
     @CsvSource({"NONE,100", "MOVE,3", "CRASH,3"})
-    void recordsThatCannotBeCopiedAlsoMakeOneCorrectionEach(Disruption disruption, int pairs) {
-        Rig rig = chained(disruption, text -> () -> text, sumOfTexts(new AtomicInteger()));
+    void soItDoesWhenEachLateRecordIsPassed(Disruption disruption, int pairs) {
+        Rig rig = new Rig(disruption, 2, pipeline -> chainedSums(pipeline).to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "~", 300);
+        for (int i = 0; i < pairs; i++) {
+            rig.send("left", "k", "a1", 30).send("left", otherSender(), "a1000", 40);
+        }
 
-        assertThat(resultsOfLateOnesAndPassingOnes(rig, pairs)).isEqualTo(rightResultsOf(pairs));
+        assertThat(rig.watermark(200).results())
+                .isEqualTo(IntStream.rangeClosed(0, pairs)
+                        .mapToObj(late -> "a " + (1_000 * pairs + late))
+                        .toList());
+        assertThat(rig.cells("echo", "a", StoredFormats.HELD.name())).isZero();
     }
 
     @Test
-    void aCopyThatItsAggregateTellsFromTheRecordIsNotUsed() {
-        Text late = new Text("a1");
-        Rig rig = chained(
-                Disruption.NONE,
-                text -> text.equals(late.get()) ? late : new Text(text),
-                Aggregate.of(
-                        Codecs.LONG,
-                        () -> 0L,
-                        (sum, text) ->
-                                sum + (System.identityHashCode(text) == System.identityHashCode(late) ? 1 : 1_000)));
-
-        assertThat(resultsOfLateOnesAndPassingOnes(rig, 100)).isEqualTo(rightResultsOf(100));
-    }
-
-    @Test
-    void aBusyWindowDoesNotAddEachRecordToAllThatItHolds() {
-        AtomicInteger additions = new AtomicInteger();
-        Rig rig = chained(Disruption.NONE, Text::new, sumOfTexts(additions));
-
-        assertThat(resultsOfLateOnesAndPassingOnes(rig, 1_000)).isEqualTo(rightResultsOf(1_000));
-        assertThat(additions).hasValueLessThan(2_000 * 20);
-    }
-
-    @Test
-    void aRecordThatCannotBeCopiedTakesItsTurnAheadOfOneThatCameBeforeIt() {
+    void andWhenALateRecordHasItsTurnAheadOfOneThatCameBeforeIt() {
         Rig rig = new Rig(
                 Disruption.NONE,
                 3,
-                pipeline -> chainedWindow(pipeline, text -> () -> text, sumOfTexts(new AtomicInteger()))
+                pipeline -> chainedSums(pipeline)
                         .byKey(Codecs.STRING)
                         .window(Windows.tumbling(Duration.ofMillis(200)))
                         .withUpdates()
@@ -324,49 +292,16 @@ class LateTurnsTest {
         assertThat(behind).containsExactly("k 10");
     }
 
-    private static <A> Rig chained(
-            Disruption disruption, Function<String, Supplier<String>> wrap, Aggregate<Supplier<String>, A> aggregate) {
-        return new Rig(
-                disruption,
-                2,
-                pipeline -> chainedWindow(pipeline, wrap, aggregate).to(Rig.OUT));
-    }
-
-    /** Its records have no codec. */
-    private static <A> Flow<String, String> chainedWindow(
-            Pipeline pipeline, Function<String, Supplier<String>> wrap, Aggregate<Supplier<String>, A> aggregate) {
+    /** Its records have no codec, and its aggregate cannot merge. */
+    private static Flow<String, String> chainedSums(Pipeline pipeline) {
         return Rig.byLetter(left(pipeline))
                 .reduce("echo", (_, value) -> value)
-                .map(wrap)
+                .map(LateTurnsTest::amountOf)
                 .chained()
                 .window(HUNDREDS)
                 .withUpdates()
-                .aggregate("window", aggregate)
+                .aggregate("window", Aggregate.of(Codecs.LONG, () -> 0L, Long::sum))
                 .map(update -> "" + update.value());
-    }
-
-    private static Aggregate<Supplier<String>, Long> sumOfTexts(AtomicInteger additions) {
-        return Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> {
-            additions.incrementAndGet();
-            return sum + amountOf(text.get());
-        });
-    }
-
-    /** Each late record counts 1, and is passed by one that counts 1,000. */
-    private static List<String> resultsOfLateOnesAndPassingOnes(Rig rig, int pairs) {
-        rig.watermark(0).send("left", "k", "~", 300);
-        for (int i = 0; i < pairs; i++) {
-            rig.send("left", "k", "a1", 30).send("left", otherSender(), "a1000", 40);
-        }
-        List<String> results = rig.watermark(200).results();
-        assertThat(rig.cells("echo", "a", StoredFormats.HELD.name())).isZero();
-        return results;
-    }
-
-    private static List<String> rightResultsOf(int pairs) {
-        return IntStream.rangeClosed(0, pairs)
-                .mapToObj(late -> "a " + (1_000 * pairs + late))
-                .toList();
     }
 
     private static List<String> joinedAndReduced(long tableMillis) {

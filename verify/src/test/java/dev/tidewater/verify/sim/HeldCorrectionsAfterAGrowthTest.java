@@ -63,6 +63,24 @@ class HeldCorrectionsAfterAGrowthTest {
     }
 
     @Test
+    void theSnapshotsOfAMovedKeyKeepItsOrderThoughItsNextRecordMeetsALowerWatermark() {
+        Grown job = new Grown(HeldCorrectionsAfterAGrowthTest::chained, sum(Codecs.LONG, false), true);
+        job.growUnseen(
+                () -> job.sendAll(job.keyIn(1, 2), 10, 2_000, 20), () -> job.sendAll(job.keyIn(1, 2), FILLERS, 30, 40));
+
+        job.closeWith(10L, -30L, -60L, -100L);
+    }
+
+    @Test
+    void thoseOfOtherKeysGoByTheirWatermarksWhateverTheirGenerations() {
+        Grown job = new Grown(HeldCorrectionsAfterAGrowthTest::chained, sum(Codecs.LONG, false), true);
+        job.growUnseen(
+                () -> job.sendAll(job.keyIn(0, 2), 10, 2_000, 20), () -> job.sendAll(job.keyIn(1, 2), FILLERS, 30));
+
+        job.closeWith(10L, -40L, -60L);
+    }
+
+    @Test
     void aMovedKeysRecordsDoNotEachReadAllThatItHasWaiting() {
         AtomicInteger reads = new AtomicInteger();
         Codec<Long> counted = new Codec<>() {
@@ -95,6 +113,14 @@ class HeldCorrectionsAfterAGrowthTest {
         return events.keyBy(_ -> "all", Codecs.STRING, Codecs.LONG);
     }
 
+    /** The records have no codec. */
+    private static KeyedFlow<String, Long> chained(Flow<String, Long> events) {
+        return merged(events)
+                .reduce("echo", (_, millis) -> millis)
+                .map(Math::abs)
+                .chained();
+    }
+
     private static Aggregate<Long, Long> sum(Codec<Long> codec, boolean merges) {
         Aggregate<Long, Long> sum = Aggregate.of(codec, () -> 0L, Long::sum);
         return merges ? sum.merging(Long::sum) : sum;
@@ -102,25 +128,41 @@ class HeldCorrectionsAfterAGrowthTest {
 
     private static final class Grown extends StagedRows {
         Grown(Function<Flow<String, Long>, KeyedFlow<String, Long>> group, Aggregate<Long, Long> sum) {
-            super(summing(group, sum));
+            this(group, sum, false);
+        }
+
+        /** @param feedsAWindow if so, a correction waits for the watermark that its record met */
+        Grown(
+                Function<Flow<String, Long>, KeyedFlow<String, Long>> group,
+                Aggregate<Long, Long> sum,
+                boolean feedsAWindow) {
+            super(summing(group, sum, feedsAWindow));
             startOneWorker();
         }
 
         private static Job summing(
-                Function<Flow<String, Long>, KeyedFlow<String, Long>> group, Aggregate<Long, Long> sum) {
+                Function<Flow<String, Long>, KeyedFlow<String, Long>> group,
+                Aggregate<Long, Long> sum,
+                boolean feedsAWindow) {
             EventTime<String> time = EventTime.<String>of(Long::parseLong, Duration.ZERO)
                     .allowingLateness(Duration.ofHours(1))
                     .lateTo("late");
             Pipeline pipeline = new Pipeline();
-            group.apply(pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+            Flow<String, Long> results = group.apply(pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                                     .eventTime(time))
                             .map(Long::parseLong)
                             .filter(millis -> millis < FILLERS))
                     .window(Windows.tumbling(Duration.ofMillis(100)))
                     .withUpdates()
                     .aggregate("sum", sum)
-                    .map(update -> update.kind() == WindowUpdate.Kind.CORRECTION ? -update.value() : update.value())
-                    .to(COUNTS);
+                    .map(update -> update.kind() == WindowUpdate.Kind.CORRECTION ? -update.value() : update.value());
+            results.to(COUNTS);
+            if (feedsAWindow) {
+                results.byKey(Codecs.LONG)
+                        .window(Windows.tumbling(Duration.ofMillis(200)))
+                        .withUpdates()
+                        .aggregate("second", Aggregate.count());
+            }
             return pipeline.job();
         }
 

@@ -7,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A window behind a {@code keyBy} holds a correction, since one partition is behind. An event is its own time, and a window lists its events. */
 class HeldCorrectionsTest {
     private static final List<String> NEW_WORKERS = List.of("new1", "new2");
+    private static final BinaryOperator<String> LIST = (soFar, more) -> (soFar + " " + more).strip();
     private final Shape first = new Shape("window", true, Codecs.STRING, Extra.NONE);
     private StagedChange job = staged(first);
 
@@ -69,35 +72,84 @@ class HeldCorrectionsTest {
     }
 
     @Test
+    void aNewCodecThatListsTheOldFormatReadsTheHeldRecords() {
+        job = staged(first.unmerged());
+        start();
+        holdTwoCorrectionsAndOvertakeThem();
+        changeTo(new Shape("window", false, new NumbersOrTexts(), Extra.STAGE));
+
+        assertFinalBills("CLOSED 10 40", "CORRECTION 10 40 20", "CORRECTION 10 40 20 30");
+    }
+
+    @Test
     void aNewCodecIsNotGivenTheBytesOfAHeldRecord() {
+        job = staged(first.unmerged());
+        start();
+        holdACorrection(keyIn(0, 0));
+        job.send("uses", keyIn(1, 0), "40");
+        job.world.timeline().runFor(5 * Timeline.SECONDS);
+        changeTo(new Shape("window", false, new Numbers(), Extra.STAGE));
+
+        assertFinalBills("CLOSED 10 40", "CORRECTION 10 20 40");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void severalThatItCannotReadWaitForMendedCode(boolean gainsAMerge) {
         job = staged(first.unmerged());
         start();
         holdTwoCorrectionsAndOvertakeThem();
         changeTo(new Shape("window", false, new Numbers(), Extra.STAGE));
+        job.completeChange();
 
-        assertFinalBills("CLOSED 10 40", "CORRECTION 10 20 40", "CORRECTION 10 20 30 40");
+        assertFinalBills("CLOSED 10 40");
+        assertThat(job.operator.status().toString()).contains("give the codec its olderFormats()");
+
+        upgradeTo(listing(
+                new Shape("window", gainsAMerge, gainsAMerge ? new Numbers() : new NumbersOrTexts(), Extra.STAGE)));
+
+        assertFinalBills("CLOSED 10 40", "CORRECTION 10 40 20", "CORRECTION 10 40 20 30");
     }
 
     @Test
-    void aBusyWindowWaitsForACodecThatReadsWhatItHolds() {
-        job = staged(first.unmerged());
+    void snapshotsOutlastAnUpgradeThatGivesTheRecordsACodec() {
+        Aggregate<String, String> list = Aggregate.of(Codecs.STRING, () -> "", LIST);
+        job = new StagedChange(chained(Flow::chained, list), chained(Flow::chained, list));
+        start();
+        holdTwoCorrectionsAndOvertakeThem();
+        upgradeTo(chained(flow -> flow.chained(Codecs.STRING), list));
+        job.send("uses", keyIn(0, 0), "60");
+        job.world.timeline().runFor(5 * Timeline.SECONDS);
+        job.send("uses", keyIn(1, 0), "50");
+
+        assertFinalBills(
+                "CLOSED 10 40 50",
+                "CORRECTION 10 20 40 50",
+                "CORRECTION 10 20 30 40 50",
+                "CORRECTION 10 20 30 40 60 50");
+    }
+
+    @Test
+    void snapshotsThatPassTheLimitOfACallBlockUntilTheAggregateCanMerge() {
+        String padding = " ".repeat(100_000);
+        BinaryOperator<String> sum =
+                (soFar, more) -> (Long.parseLong(soFar.strip()) + Long.parseLong(more.strip())) + padding;
+        Aggregate<String, String> padded = Aggregate.of(Codecs.STRING, () -> "0", sum);
+        job = new StagedChange(chained(Flow::chained, padded), chained(Flow::chained, padded));
         start();
         holdACorrection(keyIn(0, 0));
-        IntStream.range(0, 99).forEach(_ -> job.send("uses", keyIn(0, 0), "20"));
+        IntStream.range(1, 50).forEach(_ -> job.send("uses", keyIn(0, 0), "20"));
         job.world.timeline().runFor(5 * Timeline.SECONDS);
-        changeTo(new Shape("window", false, new Numbers(), Extra.STAGE));
-        job.completeChange();
+        job.send("uses", keyIn(1, 0), "40");
 
-        assertFinalBills("CLOSED 10");
-        assertThat(job.operator.status().toString()).contains("give the codec its olderFormats()");
+        assertFinalBills();
+        assertThat(job.operator.status().toString()).contains("one event wrote and emitted more than");
 
-        List<Machine> blocked = List.copyOf(job.cluster.workers());
-        Shape mended = new Shape("window", false, new NumbersOrTexts(), Extra.STAGE);
-        job.offer(listing(mended), List.of(), InputStarts.NONE, List.of("mended1", "mended2"));
-        blocked.forEach(Machine::kill);
-        job.world.timeline().runFor(60 * Timeline.SECONDS);
+        upgradeTo(chained(Flow::chained, padded.merging(sum)));
 
-        assertThat(job.bills).hasSize(101).last().isEqualTo("CORRECTION 10" + " 20".repeat(100));
+        assertFinalBills(IntStream.rangeClosed(0, 50)
+                .mapToObj(late -> (late == 0 ? "CLOSED " : "CORRECTION ") + (50 + 20 * late))
+                .toArray(String[]::new));
     }
 
     @Test
@@ -193,6 +245,14 @@ class HeldCorrectionsTest {
         job.await("the change", job::hasChanged);
     }
 
+    /** The graph stays as it is. */
+    private void upgradeTo(Job next) {
+        List<Machine> old = List.copyOf(job.cluster.workers());
+        job.offer(next, List.of(), InputStarts.NONE, List.of("later1", "later2"));
+        old.forEach(Machine::kill);
+        job.world.timeline().runFor(60 * Timeline.SECONDS);
+    }
+
     private void holdTwoCorrectionsAndOvertakeThem() {
         holdACorrection(keyIn(0, 0));
         job.send("uses", keyIn(0, 0), "30");
@@ -221,27 +281,43 @@ class HeldCorrectionsTest {
                 .orElseThrow();
     }
 
-    private static Job listing(Shape shape) {
+    private static KeyedFlow<String, String> merged(Pipeline pipeline, Codec<String> codec) {
         EventTime<String> time = EventTime.<String>of(Long::parseLong, Duration.ZERO)
                 .allowingLateness(Duration.ofHours(1))
                 .lateTo("late");
-        Pipeline pipeline = new Pipeline();
-        KeyedFlow<String, String> all = pipeline.from(
-                        Job.reading("uses", Codecs.STRING, Codecs.STRING).eventTime(time))
+        return pipeline.from(Job.reading("uses", Codecs.STRING, Codecs.STRING).eventTime(time))
                 .filter(millis -> Long.parseLong(millis) < 100)
-                .keyBy(_ -> "all", Codecs.STRING, shape.codec());
-        BinaryOperator<String> list = (soFar, more) -> (soFar + " " + more).strip();
-        Aggregate<String, String> aggregate = Aggregate.of(Codecs.STRING, () -> "", list);
+                .keyBy(_ -> "all", Codecs.STRING, codec);
+    }
+
+    private static Job chained(
+            Function<Flow<String, String>, KeyedFlow<String, String>> chain, Aggregate<String, String> aggregate) {
+        Pipeline pipeline = new Pipeline();
+        Flow<String, String> echoed = merged(pipeline, Codecs.STRING)
+                .reduce("echo", (_, millis) -> millis)
+                .map(String::strip);
+        bill(chain.apply(echoed), "window", aggregate);
+        return pipeline.job();
+    }
+
+    private static void bill(KeyedFlow<String, String> flow, String name, Aggregate<String, String> aggregate) {
+        flow.window(Windows.tumbling(Duration.ofMillis(100)))
+                .withUpdates()
+                .aggregate(name, aggregate)
+                .map(update -> update.kind() + " " + update.value().strip())
+                .to(StagedChange.BILLS);
+    }
+
+    private static Job listing(Shape shape) {
+        Pipeline pipeline = new Pipeline();
+        KeyedFlow<String, String> all = merged(pipeline, shape.codec());
+        Aggregate<String, String> aggregate = Aggregate.of(Codecs.STRING, () -> "", LIST);
         KeyedFlow<String, String> kept = shape.extra() == Extra.ERASURE
                 ? all.erasedBy(pipeline.table(Job.reading("gone", Codecs.STRING, Codecs.STRING)
                         .eventTime(EventTime.<String>of(Long::parseLong, Duration.ZERO)
                                 .lateTo("late"))))
                 : all;
-        kept.window(Windows.tumbling(Duration.ofMillis(100)))
-                .withUpdates()
-                .aggregate(shape.name(), shape.merges() ? aggregate.merging(list) : aggregate)
-                .map(update -> update.kind() + " " + update.value())
-                .to(StagedChange.BILLS);
+        bill(kept, shape.name(), shape.merges() ? aggregate.merging(LIST) : aggregate);
         if (shape.extra() == Extra.STAGE) {
             all.reduce("added", (_, millis) -> millis).to(StagedChange.BILLS);
         }

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +36,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
     static final Output<String, String> SILENCES = Output.appends("silences", Codecs.STRING, Codecs.STRING);
     static final String LATE = "late";
     private static final Aggregate<String, Long> SUM = Aggregate.sum(Step::amountOf);
+    private static final Aggregate<String, Long> UNMERGED_SUM =
+            Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> sum + Step.amountOf(text));
     private static final BroadcastTable<String, String> TARIFFS =
             new BroadcastTable<>(Script.TARIFFS, Codecs.STRING, Codecs.STRING);
 
@@ -45,8 +46,6 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         STAGE,
         JOIN
     }
-
-    private record Amount(long getAsLong) implements LongSupplier {}
 
     Graph next(Dice dice) {
         List<Detour> others =
@@ -87,7 +86,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             if (step == Step.BROADCAST_LOOKUP) {
                 flow = flow.join(TARIFFS, _ -> Script.TARIFFS, Step::joined);
             } else if (step == Step.UNMERGED_WINDOW && recipe.before(i).endsWith(Step.PASS)) {
-                flow = chainedUpdates("step" + i, flow);
+                flow = updates("step" + i, flow.chained(), UNMERGED_SUM);
             } else if (step != Step.REKEY) {
                 KeyedFlow<String, String> keyed = isRekeyed
                         ? flow.keyBy(Step::newKeyOf, Codecs.STRING, Codecs.STRING)
@@ -163,8 +162,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             case SLIDING_WINDOW -> totals(name, flow, Windows.sliding(Step.WINDOW, Step.SLIDE));
             case SESSION -> totals(name, flow, Windows.session(Step.GAP));
             case UPDATING_WINDOW -> updates(name, flow, SUM);
-            case UNMERGED_WINDOW ->
-                updates(name, flow, Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> sum + Step.amountOf(text)));
+            case UNMERGED_WINDOW -> updates(name, flow, UNMERGED_SUM);
             case ERASED_WINDOW -> updates(name, flow.erasedBy(versions(name, Script.CUSTOMERS, pipeline)), SUM);
             case PASS -> Functions.pass(name, flow);
             case LATENESS_FLAG -> Functions.latenessFlag(name, flow);
@@ -181,17 +179,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
                 .map(window -> Step.total(window.startMillis(), window.value()));
     }
 
-    /** Its records have no codec. Those of some keys are lambdas, of which it can keep no copy either. */
-    private static Flow<String, String> chainedUpdates(String name, Flow<String, String> flow) {
-        Flow<String, LongSupplier> amounts = flow.<LongSupplier>mapWithKey(
-                (key, text) -> key.hashCode() % 2 == 0 ? new Amount(Step.amountOf(text)) : () -> Step.amountOf(text));
-        return updates(
-                name,
-                amounts.chained(),
-                Aggregate.of(Codecs.LONG, () -> 0L, (sum, amount) -> sum + amount.getAsLong()));
-    }
-
-    private static <V> Flow<String, String> updates(String name, KeyedFlow<String, V> flow, Aggregate<V, Long> sum) {
+    private static Flow<String, String> updates(
+            String name, KeyedFlow<String, String> flow, Aggregate<String, Long> sum) {
         return flow.window(Windows.tumbling(Step.WINDOW))
                 .withUpdates()
                 .aggregate(name, sum)
