@@ -390,14 +390,26 @@ final class Tidewater implements Engine, Operations {
 
     /** Returns the options that start a job from it. */
     private List<String> importHistory() throws InterruptedException {
-        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store()));
-        command.addAll(spec.job().importOptions());
-        command.add("--partitions=" + spec.partitions());
-        command.add("--scratch=" + spec.directory());
-        String id = "history-" + UUID.randomUUID();
-        command.add("--id=" + id);
-        run(command);
+        List<String> recipe = new ArrayList<>(spec.job().importOptions());
+        recipe.add("--partitions=" + spec.partitions());
+        String id = spec.keptHistory().isPresent() ? KeptHistory.SAVEPOINT : "history-" + UUID.randomUUID();
+        if (spec.keptHistory().isPresent()) {
+            KeptHistory.provide(
+                    spec.keptHistory().get(),
+                    recipe,
+                    spec.directory().resolve("store"),
+                    kept -> importSavepoint(recipe, "--store=" + kept, id));
+        } else {
+            importSavepoint(recipe, store(), id);
+        }
         return List.of(store(), "--from-savepoint=" + id, "--skip-savepoint-check");
+    }
+
+    private void importSavepoint(List<String> recipe, String store, String id) throws InterruptedException {
+        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store));
+        command.addAll(recipe);
+        command.addAll(List.of("--scratch=" + spec.directory(), "--id=" + id));
+        run(command);
     }
 
     private void refresh() throws IOException, InterruptedException {

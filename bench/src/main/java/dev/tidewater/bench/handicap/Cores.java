@@ -11,17 +11,20 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Gives each worker a core of its own, with {@code taskset}, and keeps all other processes to the cores that are left. */
-public final class Cores {
+/** Gives each worker cores of its own, with {@code taskset}, and keeps all other processes to the cores that are left. */
+final class Cores {
     private static final int ATTEMPTS = 5;
 
     /** The last one first. */
     private final List<Integer> all = new ArrayList<>();
 
-    private final Map<ProcessHandle, Integer> given = new HashMap<>();
+    /** Each is for one worker. */
+    private final List<List<Integer>> seats = new ArrayList<>();
+
+    private final Map<ProcessHandle, List<Integer>> given = new HashMap<>();
 
     /** Shares out those on which this process may run. */
-    public Cores() throws InterruptedException {
+    Cores(int workers, int coresEach) throws InterruptedException {
         String allowed = Processes.run(
                 List.of("taskset", "-cp", Long.toString(ProcessHandle.current().pid())));
         for (String span : allowed.substring(allowed.lastIndexOf(' ') + 1).split(",", -1)) {
@@ -29,21 +32,27 @@ public final class Cores {
             IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1]))
                     .forEach(all::addFirst);
         }
+        for (int first = 0; seats.size() < workers && first < all.size(); first += coresEach) {
+            seats.add(all.subList(first, Math.min(all.size(), first + coresEach)));
+        }
     }
 
-    /** A worker that has a core keeps it. Returns false if there are so few cores that some must be shared. */
-    public boolean pin(List<ProcessHandle> workers, List<ProcessHandle> others) throws InterruptedException {
+    List<Integer> ofWorkers() {
+        return seats.stream().flatMap(List::stream).toList();
+    }
+
+    /** A worker that has cores keeps them. Returns false if there are so few that some must be shared. */
+    boolean pin(List<ProcessHandle> workers, List<ProcessHandle> others) throws InterruptedException {
         given.keySet().removeIf(worker -> !Processes.running(worker));
         for (ProcessHandle worker : workers) {
             if (Processes.running(worker) && !given.containsKey(worker)) {
-                int core =
-                        Collections.min(all, Comparator.comparingInt(it -> Collections.frequency(given.values(), it)));
-                given.put(worker, core);
-                confine(worker, List.of(core));
+                List<Integer> seat = Collections.min(
+                        seats, Comparator.comparingInt(it -> Collections.frequency(given.values(), it)));
+                given.put(worker, seat);
+                confine(worker, seat);
             }
         }
-        List<Integer> left =
-                all.stream().filter(core -> !given.containsValue(core)).toList();
+        List<Integer> left = all.subList(ofWorkers().size(), all.size());
         if (left.isEmpty()) {
             return false;
         }
@@ -51,11 +60,11 @@ public final class Cores {
         for (ProcessHandle other : others) {
             confine(other, left);
         }
-        return true;
+        return given.size() <= seats.size();
     }
 
     /** Lets this process use every core again, as any that it starts then will. */
-    public void unpinSelf() throws InterruptedException {
+    void unpinSelf() throws InterruptedException {
         confine(ProcessHandle.current(), all);
     }
 

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What a load is made of. All shards of a run must agree on the seed, the meters, the slots and the traffic.
+ * What a load is made of. All shards of a run must agree on the seeds, the meters, the slots and the traffic.
  *
  * @param imported whether the job has the history already, but for its aged days
  * @param agedDays how many of the history's last days are sent to all meters a day at a time
@@ -14,6 +14,7 @@ import java.util.List;
  */
 public record LoadSpec(
         long seed,
+        long historySeed,
         int meters,
         int historySlots,
         boolean imported,
@@ -26,7 +27,7 @@ public record LoadSpec(
     /** What the metering job's own generator needs, to make the history that the oracle expects. */
     public List<String> generatorArguments() {
         return List.of(
-                "seed=" + seed,
+                "seed=" + historySeed,
                 "meters=" + meters,
                 "slots=" + Math.min(historySlots, freshDays() * History.DAY_SLOTS),
                 "first-slot=" + history().firstSlot());
@@ -38,6 +39,6 @@ public record LoadSpec(
     }
 
     History history() {
-        return new History(seed, MeterClock.FIRST_LIVE_SLOT - historySlots, historySlots);
+        return new History(historySeed, MeterClock.FIRST_LIVE_SLOT - historySlots, historySlots);
     }
 }

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 /** A table that sets each rescale beside the same traffic with no rescale. Stretches of one name share a row. */
 public final class BesideControl {
     private static final String SEPARATOR = ", ";
-    private static final String ROW = "  %-26s %4s %8s %8s %13s %10s %7s %9s %16s";
+    private static final String ROW = "  %-30s %4s %8s %8s %13s %10s %7s %9s %16s";
 
     private BesideControl() {}
 

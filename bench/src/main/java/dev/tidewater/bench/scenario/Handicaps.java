@@ -1,6 +1,7 @@
 package dev.tidewater.bench.scenario;
 
 import dev.tidewater.bench.handicap.NetworkHandicap;
+import dev.tidewater.bench.handicap.SmallMachines;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,8 +18,25 @@ final class Handicaps {
             names = "--pin",
             negatable = true,
             fallbackValue = "true",
-            description = "Before anything is measured, confine each worker to one core with taskset.")
+            description = "Before anything is measured, confine each worker to its own cores with taskset.")
     boolean pin;
+
+    @Option(names = "--worker-cores", defaultValue = "1", description = "With --pin: how many each worker gets.")
+    int workerCores;
+
+    @Option(
+            names = "--ballast",
+            paramLabel = "PERCENT",
+            defaultValue = "0",
+            description = "With --pin: take this much of every 2 ms from the workers' cores. It needs root.")
+    int ballastPercent;
+
+    @Option(
+            names = "--page-cache",
+            paramLabel = "PERCENT",
+            defaultValue = "100",
+            description = "With --pin: leave only this much of the workers' large files in the page cache.")
+    int cachedPercent;
 
     @Option(
             names = "--round-trip",
@@ -48,7 +66,7 @@ final class Handicaps {
         List<String> options = new ArrayList<>();
         if (pin) {
             // A JVM sizes its collector at the start, when it still sees every core.
-            options.add("-XX:ActiveProcessorCount=2");
+            options.add("-XX:ActiveProcessorCount=" + Math.max(2, workerCores));
         }
         var network = new NetworkHandicap(roundTrip.toNanos(), byteCostNanos, linkMegabytesPerSecond * 1_000_000);
         if (!network.equals(NetworkHandicap.NONE)) {
@@ -57,7 +75,14 @@ final class Handicaps {
         return options;
     }
 
+    SmallMachines.Shape machines(int count) {
+        return new SmallMachines.Shape(count, workerCores, ballastPercent, cachedPercent);
+    }
+
     void validate() {
+        Options.require(workerCores > 0, "--worker-cores must be positive");
+        Options.require(ballastPercent >= 0 && ballastPercent <= 90, "--ballast must be from 0 to 90");
+        Options.require(cachedPercent >= 0 && cachedPercent <= 100, "--page-cache must be from 0 to 100");
         Options.require(
                 byteCostNanos >= 0 && linkMegabytesPerSecond >= 0, "--byte-cost and --link must not be negative");
     }

@@ -11,10 +11,12 @@ import dev.tidewater.bench.report.Stretch.Kind;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,6 +28,9 @@ import picocli.CommandLine.Option;
         description = "Rescales under each hard kind of traffic, each beside the same traffic with no rescale.")
 class Moves extends Scenario {
     private static final Duration REST = Duration.ofSeconds(2);
+
+    /** Traffic that lasts begins this long before a step, so that the step is not charged for its start. */
+    private static final Duration LEAD_IN = Duration.ofSeconds(4);
 
     /** The orders of a chain, as parts of the way from the old size to the new. */
     private static final double[] CHAIN = {1, 1.0 / 3, 2.0 / 3, 0};
@@ -111,6 +116,9 @@ class Moves extends Scenario {
     @Nullable
     Path untilFile;
 
+    /** The kinds of rescale that the job's workers have been through, and so have compiled code for. */
+    private final Set<Step> known = EnumSet.noneOf(Step.class);
+
     private int size;
 
     @Override
@@ -119,15 +127,26 @@ class Moves extends Scenario {
                 Map.entry("--workers", "2"),
                 Map.entry("--peak", "3"),
                 Map.entry("--partitions", "6"),
-                Map.entry("--meters", "100000"),
+                Map.entry("--meters", "400000"),
+                Map.entry("--history", "960"),
+                // The history is two sevenths of a full one. These two bring the bytes a second near to a true share's.
+                Map.entry("--set", "move-deadline=43s"),
+                Map.entry("--bills", "120"),
                 Map.entry("--import", "true"),
-                Map.entry("--aged-days", "4"),
-                Map.entry("--rate", "20000"),
+                Map.entry("--rate", "30000"),
                 Map.entry("--worker-heap", "2g"),
                 Map.entry("--pin", "true"),
+                Map.entry("--worker-cores", "2"),
+                Map.entry("--ballast", "40"),
+                Map.entry("--page-cache", "40"),
                 Map.entry("--round-trip", "2ms"),
-                Map.entry("--byte-cost", "16"),
-                Map.entry("--link", "30"));
+                Map.entry("--byte-cost", "4"),
+                Map.entry("--warm-up", "21s"),
+                Map.entry("--steady", "10s"),
+                Map.entry("--control", "12s"),
+                Map.entry("--window", "12s"),
+                Map.entry("--tail", "2s"),
+                Map.entry("--bill", "2000"));
     }
 
     @Override
@@ -161,6 +180,11 @@ class Moves extends Scenario {
     void play(Run run) throws InterruptedException {
         size = startingWorkers();
         run.load().give(new Cue.Live(run.nextMicros(), options.rate));
+        // Chance alone would take minutes to bring every meter into the cache, where a job that has run for a day has
+        // it.
+        long sweepMillis = options.warmUp.toMillis() * 2 / 3;
+        int swept = (int) Math.min(options.meters, options.rate * sweepMillis / 1000);
+        run.load().give(new Cue.Sweep(swept, false, run.nextMicros(), sweepMillis));
         run.announce(run.narrator().warmUp());
         run.watch("warm-up", Kind.WARM_UP, options.warmUp);
         run.pin();
@@ -203,6 +227,7 @@ class Moves extends Scenario {
 
     private void prepare(Run run, Step step) throws InterruptedException {
         if (size != sizeBefore(step)) {
+            known.add(size < sizeBefore(step) ? Step.GROW : Step.SHRINK);
             size = sizeBefore(step);
             provideWarmWorkers(run, size);
             run.announce("Going to " + size + " workers, unmeasured");
@@ -211,6 +236,10 @@ class Moves extends Scenario {
         }
         if (step == Step.GROW) {
             provideWarmWorkers(run, options.peak);
+        } else if (step == Step.CONTROL && steps.contains(Step.GROW)) {
+            // The next spare warms up meanwhile, on its own cores.
+            run.provideWorkers(options.peak);
+            catchUp(run);
         }
     }
 
@@ -230,7 +259,8 @@ class Moves extends Scenario {
         } else {
             int from = size;
             size = step == Step.GROW ? options.peak : options.workers;
-            String move = format("%s %d → %d", step.name().toLowerCase(Locale.ROOT), from, size);
+            String move = format(
+                    "%s%s %d → %d", known.add(step) ? "first " : "", step.name().toLowerCase(Locale.ROOT), from, size);
             int length = traffic == Case.ORDERS ? orders : 1;
             stretch = run.disturb(BesideControl.name(name, move), Kind.RESCALE, () -> order(run, from, length));
         }
@@ -242,7 +272,6 @@ class Moves extends Scenario {
     private void begin(Run run, Case traffic) throws InterruptedException {
         long start = run.nextMicros();
         double thousands = options.rate / 1000.0;
-        run.expectFirstCommandAfter(Duration.ZERO);
         switch (traffic) {
             case PUBLIC, ORDERS -> {}
             case HOT -> run.load().give(new Cue.Redraw(new Traffic.Hot().toString()));
@@ -255,6 +284,10 @@ class Moves extends Scenario {
             case PROFILES -> run.load().give(new Cue.Surges(Surge.PROFILES, start, profiles * thousands));
             case BILLS -> run.load().give(new Cue.Surges(Surge.BILL, start, bills * thousands));
         }
+        if (traffic != Case.PUBLIC && traffic != Case.ORDERS && traffic != Case.HERD) {
+            run.watch("lead-in", Kind.WARM_UP, LEAD_IN);
+        }
+        run.expectFirstCommandAfter(Duration.ZERO);
     }
 
     /** Gives a chain of so many orders, the last of which is for the new size. */
@@ -283,18 +316,16 @@ class Moves extends Scenario {
         }
     }
 
-    @Command(name = "moves-small", description = "The same on four cores: one shrink and its control.")
+    @Command(name = "moves-small", description = "The same on three cores, with 1 → 2 → 1 workers of one core.")
     static final class Small extends Moves {
         @Override
         Map<String, String> defaults() {
             Map<String, String> defaults = new HashMap<>(super.defaults());
-            defaults.putAll(Map.of("--cases", "bursts", "--steps", "shrink,control"));
-            defaults.putAll(Map.of("--meters", "4000", "--aged-days", "1", "--bill", "400"));
-            defaults.putAll(Map.of("--rate", "1500", "--bursts", "60", "--worker-heap", "512m", "--link", "5"));
+            defaults.putAll(Map.of("--workers", "1", "--peak", "2", "--partitions", "4", "--worker-cores", "1"));
+            defaults.putAll(Map.of("--meters", "100000", "--rate", "7500", "--worker-heap", "1500m"));
+            defaults.putAll(Map.of("--cases", "public", "--ballast", "25"));
             // The load, the broker and the controller share one core.
-            defaults.putAll(Map.of("--relay", "false", "--linger", "20ms"));
-            defaults.putAll(Map.of("--warm-up", "8s", "--steady", "5s", "--control", "10s"));
-            defaults.putAll(Map.of("--window", "10s", "--tail", "2s"));
+            defaults.putAll(Map.of("--relay", "false", "--linger", "10ms"));
             return defaults;
         }
     }

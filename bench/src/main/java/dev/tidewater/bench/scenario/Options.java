@@ -30,6 +30,7 @@ final class Options {
             "--meters",
             "--history",
             "--import",
+            "--keep-history",
             "--aged-days",
             "--jar",
             "--generator",
@@ -64,6 +65,14 @@ final class Options {
             description =
                     "Import the history as a savepoint instead of sending it. With --url, the job must have started from one.")
     boolean importHistory;
+
+    @Option(
+            names = "--keep-history",
+            paramLabel = "DIR",
+            description = "With --import: keep the history there for later runs, whose traffic is still new."
+                    + " It must be on the file system of --dir.")
+    @Nullable
+    Path keptHistory;
 
     @Option(
             names = "--aged-days",
@@ -277,6 +286,9 @@ final class Options {
         require(meters > 0 && meters <= MeterKeys.MAX_METERS, "--meters must be from 1 to " + MeterKeys.MAX_METERS);
         require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
         require(agedDays >= 0, "--aged-days must not be negative");
+        require(
+                keptHistory == null || (importHistory && store == null && url == null && !handicaps.slowS3),
+                "--keep-history needs --import, and cannot go with --store, --slow-s3 or --url");
         jars.forEach(jar -> require(Files.isRegularFile(jar), "there is no jar at " + jar));
         require(
                 jars.isEmpty() || !importHistory || generator != null,
@@ -297,13 +309,19 @@ final class Options {
                 "--secure is for a Tidewater cluster and a Kafka that the bench starts");
     }
 
+    int mostWorkers() {
+        return Math.max(peak, workers + Objects.requireNonNullElse(spares, 0));
+    }
+
     String generator() {
         return Objects.requireNonNullElse(generator, "dev.tidewater.examples.metering.MadeUpHistory");
     }
 
     LoadSpec load() {
         int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
-        return new LoadSpec(seed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger);
+        long historySeed = keptHistory == null ? seed : 0;
+        return new LoadSpec(
+                seed, historySeed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {
@@ -317,6 +335,7 @@ final class Options {
                 Optional.ofNullable(bootstrap),
                 s3.map(SlowS3::location).or(() -> Optional.ofNullable(store)),
                 s3.isPresent() ? SlowS3.ENVIRONMENT : Map.of(),
+                Optional.ofNullable(keptHistory),
                 Optional.ofNullable(url),
                 settings,
                 Optional.ofNullable(workerHeap),

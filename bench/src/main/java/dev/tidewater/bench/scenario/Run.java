@@ -6,7 +6,7 @@ import static dev.tidewater.bench.report.Words.format;
 import dev.tidewater.bench.check.Answers;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.Progress;
-import dev.tidewater.bench.handicap.Cores;
+import dev.tidewater.bench.handicap.SmallMachines;
 import dev.tidewater.bench.handicap.StolenTime;
 import dev.tidewater.bench.load.Cue;
 import dev.tidewater.bench.load.Relay;
@@ -38,7 +38,7 @@ final class Run {
     private final Narrator narrator;
     private final Workload load;
     private final Optional<Relay> relay;
-    private final Optional<Cores> cores;
+    private final Optional<SmallMachines> machines;
     private final Display display;
     private final Observer observer;
     private final List<Stretch> stretches = new ArrayList<>();
@@ -66,7 +66,9 @@ final class Run {
                         engine.credentials().with(options.clientSettings),
                         options.linger))
                 : Optional.empty();
-        this.cores = options.handicaps.pin && options.url == null ? Optional.of(new Cores()) : Optional.empty();
+        this.machines = options.handicaps.pin && options.url == null
+                ? Optional.of(new SmallMachines(options.handicaps.machines(options.mostWorkers())))
+                : Optional.empty();
         this.display = new Display(load, this::second, options.progressInterval);
         this.observer = new Observer(engine, load, display, options.patience, options.shard.leads());
     }
@@ -137,8 +139,8 @@ final class Run {
     /** Replaces workers that a shrink released, until there are so many with the spares. */
     void provideWorkers(int workers) throws InterruptedException {
         if (engine.lacksWorkers(workers)) {
-            if (cores.isPresent()) {
-                cores.get().unpinSelf();
+            if (machines.isPresent()) {
+                machines.get().release();
             }
             engine.provideWorkers(workers);
             observer.look();
@@ -337,14 +339,18 @@ final class Run {
                 title, completed ? stretches : List.of(), seconds, completed ? answers.asFinal() : answers, notes);
     }
 
-    /** Gives each worker its core, if that was asked for. */
+    /** Gives each worker its cores, if that was asked for. */
     void pin() throws InterruptedException {
-        if (cores.isPresent()) {
+        if (machines.isPresent()) {
             List<ProcessHandle> others = Stream.concat(
                             engine.brokerProcesses().stream(), engine.controllerProcesses().stream())
                     .toList();
-            if (!cores.get().pin(engine.workerProcesses(), others)) {
-                note("caveat: there are too few cores for each worker to have one to itself");
+            if (!machines.get()
+                    .confine(
+                            engine.workerProcesses(),
+                            others,
+                            engine.operations().directory().resolve("workers"))) {
+                note("caveat: there are too few cores for each worker to have its own");
             }
         }
     }
