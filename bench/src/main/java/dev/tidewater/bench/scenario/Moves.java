@@ -131,13 +131,13 @@ class Moves extends Scenario {
                 Map.entry("--history", "960"),
                 // The history is two sevenths of a full one. These two bring the bytes a second near to a true share's.
                 Map.entry("--set", "move-deadline=43s"),
-                Map.entry("--bills", "120"),
+                Map.entry("--bills", "80"),
                 Map.entry("--import", "true"),
                 Map.entry("--rate", "30000"),
                 Map.entry("--worker-heap", "2g"),
                 Map.entry("--pin", "true"),
                 Map.entry("--worker-cores", "2"),
-                Map.entry("--ballast", "40"),
+                Map.entry("--ballast", "20"),
                 Map.entry("--page-cache", "40"),
                 Map.entry("--round-trip", "2ms"),
                 Map.entry("--byte-cost", "4"),
@@ -323,7 +323,7 @@ class Moves extends Scenario {
             Map<String, String> defaults = new HashMap<>(super.defaults());
             defaults.putAll(Map.of("--workers", "1", "--peak", "2", "--partitions", "4", "--worker-cores", "1"));
             defaults.putAll(Map.of("--meters", "100000", "--rate", "7500", "--worker-heap", "1500m"));
-            defaults.putAll(Map.of("--cases", "public", "--ballast", "25"));
+            defaults.putAll(Map.of("--cases", "public", "--ballast", "0"));
             // The load, the broker and the controller share one core.
             defaults.putAll(Map.of("--relay", "false", "--linger", "10ms"));
             return defaults;
