@@ -36,6 +36,31 @@ We did not measure what each handicap adds by itself.
   200 to 360 ms, and falls to 60 within two minutes. So compare a rescale with its control, and not with the steady stretch.
 - **That an import worked with several loaders.** Only the first one asks for the job's status, so the others waited for ever to see the history copied.
 
+## Predicting the first seconds
+The collapses were mended, and the benchmark then added little where separate machines still added 0.2 to 1.6 s. Its workers had a quarter of a true share's keys, whole fast cores,
+and every file in the page cache. It now has 2 → 3 → 2 workers of two cores, with 200,000 keys and 15,000 events/s each.
+
+| to make cores slower | |
+| --- | --- |
+| a CPU quota | It stalls a process for the rest of each period, and so adds latency of its own. Not built |
+| a ballast that is tuned until the worker is 70% busy | A cheaper build would get a heavier ballast, so builds would not compare. Not built |
+| **a fixed share of every 2 ms, at real-time priority** | Chosen. It needs root, and the right share depends on how busy the host is |
+
+A limit on memory needs a control group, which a benchmark should not have to own. So it drops a fixed 60% of each large file from the page cache. That cannot show a copy evicting hot blocks.
+
+These are single runs of `9d552cb60` with the plain job, on a host whose other 24 cores were full. Figures are ms added to the steady p99 of about 50 ms, as no rescale; grow; shrink. Every finished run had every answer right.
+
+| | public | herd | bills | orders |
+| --- | --- | --- | --- | --- |
+| separate machines | not run; 166 and 285; 291 and 24 | not run; 843; 664 | not run; 1,613; 1,120 | not run; 1,606; 818 |
+| ballast 40% | 43; 268; 284 | 2,191; 1,113; 4,753 | 31; 117; 659, with 750 short bills a second | |
+| ballast 20% | | 2,221; 375; 4,789 | 666; 315; 310, with 1,200 | 165; 106; 297 |
+| ballast 10%, all files cached (`952ee5601`) | 49; 68; 29 | | | |
+
+The runs at 40% were ended early, and the herd's had a profiler. So it shows the public load's figure, misses under a herd and under bills, and shrinks that are worse than grows.
+It does not show the miss under overtaking orders, since 2 → 3 moves only two ranges. The default is 30%.
+The herd and the heavier bills miss with no rescale too, from cold local reads as the quarter hour begins. Steps come 20 s apart here, so prefetches have far less than a quarter hour to catch up.
+
 ## An even spread over the stores
 An object's name decides its store, and that rule is part of the stored format. An import of 2 TB has only 2,560 large files, so chance gave the fullest of 80 stores 34 GB where 24 is even.
 The import now tries names until one falls to the store whose turn it is. That costs some tens of hashes for each file, and no reader changes.

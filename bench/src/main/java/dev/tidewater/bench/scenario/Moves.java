@@ -137,7 +137,7 @@ class Moves extends Scenario {
                 Map.entry("--worker-heap", "2g"),
                 Map.entry("--pin", "true"),
                 Map.entry("--worker-cores", "2"),
-                Map.entry("--ballast", "20"),
+                Map.entry("--ballast", "30"),
                 Map.entry("--page-cache", "40"),
                 Map.entry("--round-trip", "2ms"),
                 Map.entry("--byte-cost", "4"),
