@@ -24,11 +24,12 @@ To run it afresh with its replies kept would have repeated every request that ha
 A stage behind another has no foresight if it leads to a lookup, and needs none: each of its senders' marks makes many timers due together.
 
 ## What is left
-A timer that looks up a row and then asks cannot ask early. The event that will make it due has been read, so its turn could be worked out ahead, but `TurnSteps` learns it only as that event takes effect.
+A timer that looks up a row and then asks cannot ask early. At feature level 3 the cut of the event that will make it due is known by then. But the key's floors may still rise, as when the timer's own event comes from another partition of a grown input, and the twins have no services with which to check a narrower rule.
 `OrderedRequestsTest.requestsOverlapBehindALookupToo` is expected to fail.
 
 ## Test
-`OrderedRequestsTest`. Its three cases of overlap fail without the fix. Five planted bugs cover the new guards.
+`OrderedRequestsTest`. Its three cases of overlap fail without the fix. Three planted bugs cover the guards of the foresight.
+No test shows that the parking is needed. We planted its loss, and the rows stayed right, since with one partition and exact cuts an early timer's turn is already the final one.
 
 ## Cost
 None until one of a range's timers has called a service. From then on, a turn that runs events ahead also passes once over the pending events and timers, and an early timer's commit repeats its event's writes.

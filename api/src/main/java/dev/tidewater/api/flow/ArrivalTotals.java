@@ -12,11 +12,10 @@ import java.util.Optional;
  */
 final class ArrivalTotals<A> {
     /**
-     * @param wasOvertaken whether the window has taken a record while an earlier one was held, or may do so
-     * @param isTaken whether the window has taken this for its value, and so has the records that are still held
+     * @param hasSkipped whether it has a record whose correction was skipped, and which the window therefore lacks
      * @param held how many of its records are held
      */
-    record Total<A>(A value, boolean wasOvertaken, boolean isTaken, long held) {
+    record Total<A>(A value, boolean hasSkipped, long held) {
         boolean awaitsOnlyOne() {
             return held == 1;
         }
@@ -35,61 +34,42 @@ final class ArrivalTotals<A> {
 
     Optional<Total<A>> of(long window, Context context) {
         return Optional.ofNullable(context.state(cells).get(numberOf(window)))
-                .map(cell -> new Total<>(cell.value(), cell.isReported(), cell.isClosed(), cell.revision()));
+                .map(cell -> new Total<>(cell.value(), cell.isClosed(), cell.revision()));
     }
 
-    /** Adds a record that is about to be held, and returns the new total. The first begins with the window's own value. */
-    A addHeld(long window, Addition<A> addition, Context context) {
+    /** Adds a record that is about to be held, and returns whether it is the only one. The first begins with the window's own value. */
+    boolean addHeld(long window, Addition<A> addition, Context context) {
         Total<A> total = of(window, context).orElse(null);
         if (total != null) {
-            A value = addition.to(total.value());
-            store(window, new Total<>(value, total.wasOvertaken(), total.isTaken(), total.held() + 1), context);
-            return value;
+            store(window, new Total<>(addition.to(total.value()), total.hasSkipped(), total.held() + 1), context);
+            return false;
         }
         Cell<A> own = context.state(cells).get(window);
-        A value = addition.to(own == null ? null : aggregate.copyOf(own.value()));
-        store(window, new Total<>(value, false, false, 1), context);
-        return value;
+        store(window, new Total<>(addition.to(own == null ? null : aggregate.copyOf(own.value())), false, 1), context);
+        return true;
     }
 
-    /** Adds a record that the window takes at once, if the window has a total. */
-    void addPassing(long window, Addition<A> addition, Context context) {
-        of(window, context)
-                .ifPresent(total -> store(
-                        window, new Total<>(addition.to(total.value()), true, total.isTaken(), total.held()), context));
+    /** Adds a record that the window takes at once, and returns whether the window has a total. */
+    boolean addPassing(long window, Addition<A> addition, Context context) {
+        Optional<Total<A>> before = of(window, context);
+        before.ifPresent(total ->
+                store(window, new Total<>(addition.to(total.value()), total.hasSkipped(), total.held()), context));
+        return before.isPresent();
     }
 
-    /** Says that the held records may get their turns in another order than the total has them. */
-    void onOvertaken(long window, Context context) {
-        of(window, context)
-                .ifPresent(total ->
-                        store(window, new Total<>(total.value(), true, total.isTaken(), total.held()), context));
-    }
-
-    /** @param isTaken whether the window takes the total in place of the record */
-    void onReleased(long window, boolean isTaken, Context context) {
+    void onReleased(long window, boolean isSkipped, Context context) {
         Total<A> total = of(window, context).orElseThrow();
         if (total.awaitsOnlyOne()) {
             context.state(cells).remove(numberOf(window));
         } else {
-            store(
-                    window,
-                    new Total<>(total.value(), total.wasOvertaken(), total.isTaken() || isTaken, total.held() - 1),
-                    context);
+            store(window, new Total<>(total.value(), total.hasSkipped() || isSkipped, total.held() - 1), context);
         }
     }
 
     /** The value is copied, since it may be a record that the window's own cell has too. */
     private void store(long window, Total<A> total, Context context) {
-        context.state(cells)
-                .put(
-                        numberOf(window),
-                        new Cell<>(
-                                aggregate.copyOf(total.value()),
-                                null,
-                                total.wasOvertaken(),
-                                total.isTaken(),
-                                total.held()));
+        A value = aggregate.copyOf(total.value());
+        context.state(cells).put(numberOf(window), new Cell<>(value, null, false, total.hasSkipped(), total.held()));
     }
 
     private static long numberOf(long window) {

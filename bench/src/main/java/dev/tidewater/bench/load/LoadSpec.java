@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What a load is made of. All shards of a run must agree on the seed, the meters, the slots and the traffic.
+ * What a load is made of. All shards of a run must agree on the seeds, the meters, the slots and the traffic.
  *
  * @param isSparse see {@link History}
  * @param imported whether the job has the history already, but for its aged days
@@ -16,6 +16,7 @@ import java.util.List;
  */
 public record LoadSpec(
         long seed,
+        long historySeed,
         int meters,
         int historySlots,
         boolean isSparse,
@@ -29,7 +30,7 @@ public record LoadSpec(
     /** What the metering job's own generator needs, to make the history that the oracle expects. */
     public List<String> generatorArguments() {
         List<String> arguments = new ArrayList<>(List.of(
-                "seed=" + seed,
+                "seed=" + historySeed,
                 "meters=" + meters,
                 "slots=" + history().endOf(freshDays()),
                 "first-slot=" + history().firstSlot()));
@@ -45,6 +46,6 @@ public record LoadSpec(
     }
 
     History history() {
-        return new History(seed, MeterClock.FIRST_LIVE_SLOT - historySlots, historySlots, isSparse);
+        return new History(historySeed, MeterClock.FIRST_LIVE_SLOT - historySlots, historySlots, isSparse);
     }
 }
