@@ -77,6 +77,7 @@
 - [Ownership first, state later: lazy post-copy](decisions/lazy-post-copy.md)
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
+- [A worker with a million keys loses its disk](decisions/lost-disks.md)
 - [Metering's JSON: what is written by hand](decisions/metering-json.md)
 - [What a miss costs](decisions/misses.md)
 - [Model checking the protocol](decisions/model-checking.md)
@@ -468,7 +469,7 @@
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
 - [KN21. A growth during the load of a grown table blocked a new job for good](bugs/bug-KN21-growth-in-a-load.md)
 - [KN23. Three things that are unexplained at size](bugs/bug-KN23-unexplained-at-size.md)
-- [KN24. After an election, a failover waits for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
+- [KN24. After an election, a failover waited for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
 - [KN25. Brokers seemed to use much processor time because clocks were shifted](bugs/bug-KN25-brokers-cpu-with-shifted-clocks.md)
 - [KN26. Ownership did not switch at once](bugs/bug-KN26-turns-put-off-the-switch.md)
 - [KN2a. A backlog does not show that an event's timestamp is too early](bugs/bug-KN2a-arrival-in-a-backlog.md)
