@@ -31,6 +31,7 @@
 - [The console, and measuring for it](decisions/console.md)
 - [Copying a savepoint back while a job reads it](decisions/copying-a-savepoint-back.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
+- [Corrections of records that have no codec](decisions/corrections-without-a-codec.md)
 - [What an event costs after a growth: gates, families and the switch](decisions/cost-after-a-growth.md)
 - [Why the first version was cheaper, and what storing results once would gain](decisions/cost-against-the-first-version.md)
 - [Why an event costs three times as much at a steady rate](decisions/cost-at-a-steady-rate.md)
@@ -76,6 +77,7 @@
 - [Ownership first, state later: lazy post-copy](decisions/lazy-post-copy.md)
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
+- [A worker with a million keys loses its disk](decisions/lost-disks.md)
 - [Metering's JSON: what is written by hand](decisions/metering-json.md)
 - [What a miss costs](decisions/misses.md)
 - [Model checking the protocol](decisions/model-checking.md)
@@ -467,7 +469,7 @@
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
 - [KN21. A growth during the load of a grown table blocked a new job for good](bugs/bug-KN21-growth-in-a-load.md)
 - [KN23. Three things that are unexplained at size](bugs/bug-KN23-unexplained-at-size.md)
-- [KN24. After an election, a failover waits for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
+- [KN24. After an election, a failover waited for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
 - [KN25. Brokers seemed to use much processor time because clocks were shifted](bugs/bug-KN25-brokers-cpu-with-shifted-clocks.md)
 - [KN26. Ownership did not switch at once](bugs/bug-KN26-turns-put-off-the-switch.md)
 - [KN2a. A backlog does not show that an event's timestamp is too early](bugs/bug-KN2a-arrival-in-a-backlog.md)

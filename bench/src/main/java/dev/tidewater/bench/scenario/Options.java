@@ -29,7 +29,9 @@ final class Options {
     static final List<String> ONLY_FOR_METERING = List.of(
             "--meters",
             "--history",
+            "--sparse",
             "--import",
+            "--keep-history",
             "--aged-days",
             "--jar",
             "--generator",
@@ -54,6 +56,16 @@ final class Options {
             description = "Quarter hours of history a meter; 24 is short.")
     int historySlots;
 
+    // Makes a meter 3 KB in place of 50, with the same reads for each live event. Off by default, since bills and
+    // copies are then 17 times too cheap. Turn it on for many meters on a small disk. See
+    // journal/decisions/lost-disks.md.
+    @Option(
+            names = "--sparse",
+            negatable = true,
+            fallbackValue = "true",
+            description = "Of a full history, keep only the 192 slots near those that live readings look at.")
+    boolean sparse;
+
     // Loads the history sooner: live traffic began after 166 s and not 573 s, in single runs on a busy machine. Off
     // by default, since the job then starts from a savepoint with a cold cache, and not from its own input. Turn it
     // on for a large history. See journal/decisions/bulk-import.md.
@@ -64,6 +76,14 @@ final class Options {
             description =
                     "Import the history as a savepoint instead of sending it. With --url, the job must have started from one.")
     boolean importHistory;
+
+    @Option(
+            names = "--keep-history",
+            paramLabel = "DIR",
+            description = "With --import: keep the history there for later runs, whose traffic is still new."
+                    + " It must be on the file system of --dir.")
+    @Nullable
+    Path keptHistory;
 
     @Option(
             names = "--aged-days",
@@ -276,7 +296,11 @@ final class Options {
     void validateMetering() {
         require(meters > 0 && meters <= MeterKeys.MAX_METERS, "--meters must be from 1 to " + MeterKeys.MAX_METERS);
         require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
+        require(!sparse || historySlots == History.KEPT_SLOTS, "--sparse cannot go with a shorter --history");
         require(agedDays >= 0, "--aged-days must not be negative");
+        require(
+                keptHistory == null || (importHistory && store == null && url == null && !handicaps.slowS3),
+                "--keep-history needs --import, and cannot go with --store, --slow-s3 or --url");
         jars.forEach(jar -> require(Files.isRegularFile(jar), "there is no jar at " + jar));
         require(
                 jars.isEmpty() || !importHistory || generator != null,
@@ -297,13 +321,29 @@ final class Options {
                 "--secure is for a Tidewater cluster and a Kafka that the bench starts");
     }
 
+    int mostWorkers() {
+        return Math.max(peak, workers + Objects.requireNonNullElse(spares, 0));
+    }
+
     String generator() {
         return Objects.requireNonNullElse(generator, "dev.tidewater.examples.metering.MadeUpHistory");
     }
 
     LoadSpec load() {
         int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
-        return new LoadSpec(seed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger);
+        long historySeed = keptHistory == null ? seed : 0;
+        return new LoadSpec(
+                seed,
+                historySeed,
+                meters,
+                historySlots,
+                sparse,
+                importHistory,
+                agedDays,
+                traffic,
+                shard,
+                laneCount,
+                linger);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {
@@ -317,6 +357,7 @@ final class Options {
                 Optional.ofNullable(bootstrap),
                 s3.map(SlowS3::location).or(() -> Optional.ofNullable(store)),
                 s3.isPresent() ? SlowS3.ENVIRONMENT : Map.of(),
+                Optional.ofNullable(keptHistory),
                 Optional.ofNullable(url),
                 settings,
                 Optional.ofNullable(workerHeap),
