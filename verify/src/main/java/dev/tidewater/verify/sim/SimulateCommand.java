@@ -91,8 +91,12 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--charge", description = "With --fleet: a controller's processor time passes as simulated time.")
     private boolean charge;
 
-@Option(names = "--files", paramLabel = "N", description = "With --fleet: the controllers hear of so many more files of 128 MiB in each partition (default: none).")
-private int files;
+    @Option(
+            names = "--files",
+            paramLabel = "N",
+            description =
+                    "With --fleet: the controllers hear of so many more files of 128 MiB in each partition (default: none).")
+    private int files;
 
     @Override
     public Integer call() {
@@ -109,9 +113,10 @@ private int files;
             throw new ParameterException(spec.commandLine(), "only --fleet has --steps, --charge and --files");
         }
         if (files < 0) {
-throw new ParameterException(spec.commandLine(), "--files cannot be negative");
-}
-if (steps != null && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEAK).contains(steps.getFirst()))) {
+            throw new ParameterException(spec.commandLine(), "--files cannot be negative");
+        }
+        if (steps != null
+                && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEAK).contains(steps.getFirst()))) {
             throw new ParameterException(
                     spec.commandLine(), "--steps must begin with USUAL or PEAK, which start the job");
         }
@@ -132,7 +137,8 @@ if (steps != null && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEA
         out.println(FleetStage.HEADER);
         try {
             new FleetSimulation(peak, seed != null ? seed : from, charge, stage -> out.println(stage.row()))
-                    .withFiles(files).run(steps != null ? steps : FleetStep.DEFAULT);
+                    .withFiles(files)
+                    .run(steps != null ? steps : FleetStep.DEFAULT);
         } catch (Violation e) {
             out.println("FAILED: " + e.getMessage());
             return false;

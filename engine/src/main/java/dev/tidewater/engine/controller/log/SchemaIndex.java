@@ -7,6 +7,7 @@ import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 
 /** The open terms by their schema. Comparing schemas is slow, and a fleet of any size has only one or two. */
@@ -20,9 +21,11 @@ final class SchemaIndex {
 
     void add(Member member) {
         JobSchema schema = member.code().schema();
+        SortedSet<Term> alike = bySchema.with(schema);
+        boolean isOutdated = alike.isEmpty() ? !canRead(schema) : isOutdated(alike.first());
         bySchema.add(member);
         byExamples.add(member);
-        if (!canRead(schema)) {
+        if (isOutdated) {
             outdated.add(member.term());
         }
     }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Feature;
@@ -19,11 +20,12 @@ import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.Vouching;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -41,10 +43,17 @@ final class CompatibilityGate {
 
     private record Refusal(String reason, long nanos) {}
 
+    /** What has been found out about each code. A fleet that starts asks thousands of times a second, nearly always with the same. */
+    private static final class Findings {
+        final Map<Code, Optional<String>> obstacles = new HashMap<>();
+        final Map<Code, Optional<String>> lackingWords = new HashMap<>();
+        final Map<Code, List<Message.Sample>> samples = new HashMap<>();
+    }
+
     private final LeaderContext context;
     private final ControlState state;
     private final boolean isForNextGraph;
-    private final Supplier<Optional<List<Checkpoint>>> roots;
+    private final Memo<Optional<List<Checkpoint>>> roots;
 
     /** A controller leads only if it is wired as the layout is, so this stands for the job until a worker has been at work. */
     private final JobSchema leaders;
@@ -57,6 +66,9 @@ final class CompatibilityGate {
     /** The workers that have passed, but one of whose new outputs could not be found. */
     private final Map<String, Refusal> lackingOutputs = new TreeMap<>();
 
+    /** Like the roots, they last until the next tick or decision. */
+    private final Memo<Findings> findings;
+
     private final TrialTurns turns;
     private long waitingUntilNanos = Long.MIN_VALUE;
 
@@ -68,7 +80,10 @@ final class CompatibilityGate {
         this.isForNextGraph = isForNextGraph;
         this.context = context;
         this.state = context.state();
-        this.roots = roots;
+        long tickNanos = context.settings().tickInterval().toNanos();
+        LongSupplier changes = () -> context.state().version() + Math.floorDiv(context.nanos(), tickNanos);
+        this.roots = new Memo<>(changes, roots);
+        this.findings = new Memo<>(changes, Findings::new);
         this.turns = new TrialTurns(TIMEOUTS_PER_TURN * context.failureTimeoutNanos());
         this.leaders = JobSchema.of(context.job(), List.of());
     }
@@ -79,7 +94,7 @@ final class CompatibilityGate {
             turns.end(join.info().id());
         }
         Code code = join.code();
-        Optional<String> unvouched = obstacleTo(code);
+        Optional<String> unvouched = findings.get().obstacles.computeIfAbsent(code, this::obstacleTo);
         Optional<String> obstacle = unvouched
                 .flatMap(_ -> Vouching.despiteAnyWord(code, this::obstacleTo))
                 .or(join::obstacle);
@@ -235,24 +250,32 @@ final class CompatibilityGate {
 
     /** A new build waits for the checkpoints, as its trial would, so that one refusal can name every word that it needs. */
     private boolean isVouchedFor(Message.Join join) {
-        Function<Code, Optional<String>> check = this::obstacleTo;
+        Optional<String> refusal;
         if (needsATrial(join) && state.layout().has(Feature.CODEC_EXAMPLES)) {
             Optional<List<Checkpoint>> checkpoints = awaitRoots();
             if (checkpoints.isEmpty()) {
                 return false;
             }
-            SchemaHistory history = historyFor(join.code());
-            Vouching vouching = new Vouching(
-                    history.ofCodecs(),
-                    history.writers(),
-                    state.provenance().writers(),
-                    checkpoints.get(),
-                    part -> stageOf(part, join.code()));
-            check = code -> obstacleTo(code).or(() -> vouching.doubtAbout(history.asVouchedFor(code)));
+            refusal = findings.get()
+                    .lackingWords
+                    .computeIfAbsent(join.code(), code -> findLackingWord(code, checkpoints.get()));
+        } else {
+            refusal = Vouching.refusal(join.code(), this::obstacleTo);
         }
-        Optional<String> refusal = Vouching.refusal(join.code(), check);
         refusal.ifPresent(reason -> refuse(join, reason));
         return refusal.isEmpty();
+    }
+
+    private Optional<String> findLackingWord(Code joining, List<Checkpoint> checkpoints) {
+        SchemaHistory history = historyFor(joining);
+        Vouching vouching = new Vouching(
+                history.ofCodecs(),
+                history.writers(),
+                state.provenance().writers(),
+                checkpoints,
+                part -> stageOf(part, joining));
+        return Vouching.refusal(
+                joining, code -> obstacleTo(code).or(() -> vouching.doubtAbout(history.asVouchedFor(code))));
     }
 
     private Optional<List<Checkpoint>> awaitRoots() {
@@ -274,7 +297,8 @@ final class CompatibilityGate {
         if (!needsATrial(join)) {
             return true;
         }
-        Optional<List<Message.Sample>> samples = awaitRoots().map(parts -> samplesOf(parts, join.code()));
+        Optional<List<Message.Sample>> samples = awaitRoots()
+                .map(parts -> findings.get().samples.computeIfAbsent(join.code(), code -> samplesOf(parts, code)));
         samples.filter(some -> !some.isEmpty() && turns.take(join.info().id(), context.nanos()))
                 .ifPresent(some -> context.exchange()
                         .send(join.info().address(), new Message.Trial(join.nonce(), some, List.of())));
@@ -285,9 +309,9 @@ final class CompatibilityGate {
         return IntStream.range(0, code.schema().stages().size())
                 .boxed()
                 .flatMap(stage -> checkpoints.stream()
-                        .filter(part -> stageOf(part, code) == stage)
                         .filter(part ->
                                 !part.layers().isEmpty() || !part.spans().isEmpty())
+                        .filter(part -> stageOf(part, code) == stage)
                         .limit(SAMPLES_PER_STAGE)
                         .map(part -> new Message.Sample(stage, part)))
                 .toList();

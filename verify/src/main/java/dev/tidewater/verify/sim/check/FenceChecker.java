@@ -54,6 +54,7 @@ public final class FenceChecker implements SimPartition.Observer {
     private long generation;
     private long nextBatch;
     private int claims;
+    private boolean hasDecisions;
 
     public FenceChecker(Coverage coverage, OwnershipChecker ownership) {
         this.coverage = coverage;
@@ -94,7 +95,7 @@ public final class FenceChecker implements SimPartition.Observer {
         return generation;
     }
 
-    /** How many the control log has had. */
+    /** How many the control log has had since its first decision. Every controller that finds it empty claims it. */
     public int claims() {
         return claims;
     }
@@ -127,7 +128,7 @@ public final class FenceChecker implements SimPartition.Observer {
                 LOG.debug("control log at {}: {}", offset, claim);
                 generation = offset;
                 nextBatch = 1;
-                claims++;
+                claims += hasDecisions ? 1 : 0;
             }
             case ControlRecord.Batch batch
             when batch.generation() != generation -> coverage.reached(Situation.DEPOSED_CONTROLLER_WROTE);
@@ -142,6 +143,7 @@ public final class FenceChecker implements SimPartition.Observer {
 
     private void onDecision(ControlEvent event) {
         LOG.debug("decided: {}", event);
+        hasDecisions = true;
         if (event instanceof ControlEvent.Admitted(Admission admission, Code _, long _)) {
             Life life = new Life(admission);
             Life before = lastInJournal.put(admission.journal(), life);

@@ -38,13 +38,13 @@ final class DeepState {
     private static final long FIRST_WRITER = 1_000_000_000;
 
     private static final ClassValue<RecordComponent[]> FIELDS = new ClassValue<>() {
-@Override
-protected RecordComponent[] computeValue(Class<?> type) {
-return type.getRecordComponents();
-}
-};
+        @Override
+        protected RecordComponent[] computeValue(Class<?> type) {
+            return type.getRecordComponents();
+        }
+    };
 
-private final int filesPerPartition;
+    private final int filesPerPartition;
     private final NavigableMap<String, Long> sizes = new TreeMap<>();
     private final Map<Range, List<SstView>> layers = new HashMap<>();
     private String instance = "";
@@ -87,10 +87,16 @@ private final int filesPerPartition;
             case Message.Heartbeat beat -> {
                 Report report = beat.report();
                 Restatement own = report.restatement();
-                List<Checkpoint> deep = own.checkpoints().stream().map(this::deepened).toList();
-                yield Message.FORMAT.encode(with(beat, "report", with(report, "restatement", with(own, "checkpoints", deep))));
+                List<Checkpoint> deep =
+                        own.checkpoints().stream().map(this::deepened).toList();
+                yield Message.FORMAT.encode(
+                        with(beat, "report", with(report, "restatement", with(own, "checkpoints", deep))));
             }
-            case Message.LostRuns notice -> Message.FORMAT.encode(with(notice, "seen", notice.seen().stream().map(this::asItWas).toList()));
+            case Message.LostRuns notice ->
+                Message.FORMAT.encode(with(
+                        notice,
+                        "seen",
+                        notice.seen().stream().map(this::asItWas).toList()));
             default -> bytes;
         };
     }
@@ -101,7 +107,10 @@ private final int filesPerPartition;
     }
 
     private Checkpoint asItWas(Checkpoint checkpoint) {
-        return withLayers(checkpoint, checkpoint.layers().stream().filter(layer -> !sizes.containsKey(layer.run().name())));
+        return withLayers(
+                checkpoint,
+                checkpoint.layers().stream()
+                        .filter(layer -> !sizes.containsKey(layer.run().name())));
     }
 
     private static Checkpoint withLayers(Checkpoint checkpoint, Stream<SstView> layers) {
@@ -137,7 +146,9 @@ private final int filesPerPartition;
             RecordComponent[] fields = FIELDS.get(record.getClass());
             Object[] values = new Object[fields.length];
             for (int i = 0; i < fields.length; i++) {
-                values[i] = fields[i].getName().equals(field) ? value : fields[i].getAccessor().invoke(record);
+                values[i] = fields[i].getName().equals(field)
+                        ? value
+                        : fields[i].getAccessor().invoke(record);
             }
             Class<?>[] types = Stream.of(fields).map(RecordComponent::getType).toArray(Class<?>[]::new);
             return (T) record.getClass().getConstructor(types).newInstance(values);

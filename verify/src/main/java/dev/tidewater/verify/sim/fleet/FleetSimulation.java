@@ -68,7 +68,7 @@ public final class FleetSimulation {
     private final FenceChecker fences;
     private final ResultWaits waits;
     private DeepState deepState = new DeepState(0);
-private boolean sending;
+    private boolean sending;
     private int size;
     private long plan;
 
@@ -82,7 +82,8 @@ private boolean sending;
         world.timeline().multiplyStepLimit(Math.ceilDiv(peak, MACHINES_OF_A_SEED));
         traffic = new TrafficCounter(charged);
         waits = new ResultWaits(world.timeline());
-        cluster.tap((machine, ports) -> traffic.meter(machine, deepState.around(machine, traffic.count(machine, ports))));
+        cluster.tap(
+                (machine, ports) -> traffic.meter(machine, deepState.around(machine, traffic.count(machine, ports))));
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         operator = new Operator(world, scenario, cluster, Optional::empty);
         ownership = new OwnershipChecker(world.coverage(), _ -> {});
@@ -93,7 +94,7 @@ private boolean sending;
         OrderChecker order = new OrderChecker(scenario.outputPartitions());
         fences = new FenceChecker(world.coverage(), ownership);
         fences.listen(this::onDecision);
-cluster.kafka().observe(fences);
+        cluster.kafka().observe(fences);
         cluster.kafka()
                 .observe((partition, _, entry) -> LedgerResult.decode(partition, entry)
                         .ifPresent(result -> {
@@ -105,20 +106,20 @@ cluster.kafka().observe(fences);
     }
 
     /** Before it runs: has the controllers take each partition to have so many more files of 128 MiB. */
-public FleetSimulation withFiles(int filesPerPartition) {
-deepState = new DeepState(filesPerPartition);
-return this;
-}
+    public FleetSimulation withFiles(int filesPerPartition) {
+        deepState = new DeepState(filesPerPartition);
+        return this;
+    }
 
-private void onDecision(ControlEvent event) {
-if (event instanceof ControlEvent.Planned planned) {
-plan = planned.plan().number();
-} else if (event instanceof ControlEvent.Created created) {
-deepState.onCreated(created.layout().instance());
-}
-}
+    private void onDecision(ControlEvent event) {
+        if (event instanceof ControlEvent.Planned planned) {
+            plan = planned.plan().number();
+        } else if (event instanceof ControlEvent.Created created) {
+            deepState.onCreated(created.layout().instance());
+        }
+    }
 
-/** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
+    /** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
     public void run(List<FleetStep> steps) {
         int machines = scenario.workers() + scenario.spares();
         // Once the job exists, a trim of what it has not read would rightly block it.

@@ -10,7 +10,7 @@ import java.util.function.ToLongFunction;
  * What one stage of a {@link FleetSimulation} cost. Rates are by the simulated second.
  *
  * @param longestWaitSeconds of any event for its result
- * @param claims how often a controller claimed the lead
+ * @param claims how often a controller took the lead over
  * @param leaderCores the processor time of the busiest controller's thread. Only this and the next differ between two runs that are not charged
  * @param workerKafkaCalls the mean over all workers, spares included
  * @param mostPeers the most nodes that any one worker sent to, controllers included, other than for reads by key
