@@ -6,6 +6,6 @@
 - **Cause.** A first stage found its state by the sender's bytes, and Kafka had put the two spellings in different partitions.
 - **Fix.** See [the decision](../decisions/spellings-of-a-key.md), and [the manual](../../docs/codecs.md#spellings-of-a-key).
 - **Limits.** A stage that began below feature level 3 still goes by the senders' bytes, until it is exported and imported. A function with timers in event time blocks at another spelling.
-  Two spellings are in no order, as a key's two schema ids are, except for a join's table ([CL16](bug-CL16-two-spellings-of-a-row.md)). JSON trees are not sorted ([TA5](bug-TA5-json-trees-as-keys.md)).
+  Two spellings are in no order, as a key's two schema ids are, except for a join's table ([CL16](bug-CL16-two-spellings-of-a-row.md)). JSON trees were sorted only later ([TA10](bug-TA10-json-trees-as-keys.md)).
 - **Test.** `KeySpellingsTest`, `RekeyedStageTest`, `KeyLayoutsTest`, `KeySpellingsIT`, three tests in `ImportedFieldsTest`, and `simulate --job SPELLINGS`.
 - **Cost.** One more trip through Kafka for a re-keyed stage, and one encoding of each key for a checked one that has state. Neither was timed. A node of such a job reads the control log once as it starts.

@@ -1,9 +1,11 @@
-# TA6. The manual's way to re-key a stage dropped its watermarks
+# TA6. The import that re-keys a stage dropped its watermarks
 
-**Fixed.** The manual and the refusals that lead to such an import now name `--watermark`.
+**Fixed.** `--start exported` gives each range's offset and watermark to the stage's front.
 
-Found in an outside test of the fix of [CL13](bug-CL13-spellings-of-a-key.md). No release has it.
-
-**How it showed.** After an import by the manual, stragglers closed 30 windows a second time. With `--watermark` at the export's lowest, the same test closed none twice. The project has no test of its own for this.
-
-**What stays.** That option gives every range one watermark, so a partition that was ahead loses its lead, as the manual says. To keep each, `--start exported` would have to give a range's offset and watermark to the stage's front. That is not built.
+- **How it showed.** Found in an outside test of the fix of [CL13](bug-CL13-spellings-of-a-key.md). After an import by the manual, stragglers closed 30 windows a second time. No release has it.
+- **Cause.** `--start exported` was refused for a stage that gains a front, and a file of offsets has no watermarks.
+- **A first fix** only named `--watermark` in the manual. That gives every range one watermark, so a partition that was ahead lost its lead.
+- **Fix.** The ranges that read a topic go to whichever stage reads it now, with their verdicts, skips and timeless records. The stage behind the front starts at their lowest watermark, and keeps their notes of undeclared state.
+  The import that makes a re-keyed stage a checked one had the same fault, and is mended in the same way.
+- **Limits.** `--start exported` is still refused for any job that has followed an input to more partitions.
+- **Test.** `ImportedFieldsTest.rekeyingAndItsUndoingKeepEachPartitionsOffsetAndWatermark`, and on real processes `KeySpellingsIT.rekeyingByAnImportClosesNoWindowTwiceAndGivesATreeOneState`.

@@ -53,3 +53,23 @@ Two spellings of a table's key lie in two partitions, so a plain join could end 
 A change already could carry a `SourceMark`, whose origin is a hash of the sender's bytes. Changes of one origin keep the log's order. Those of two go by their windows where these do not overlap, and by their timestamps otherwise.
 The note is a cell of 36 bytes for each row. A deleted row's goes when the table's progress has passed the deletion, since no earlier change can come after that.
 A table behind a `reduce` or any other state is left alone: its changes build on each other, so the last to arrive is the row.
+
+## Keys that the codec itself spells in two ways
+All of the above trusts the job's codec to give equal keys equal bytes, and `JsonCodec` did not for trees and some sets ([TA10](../bugs/bug-TA10-json-trees-as-keys.md)).
+To sort them moves stored state and published keys. Only the last option was built, and nothing was timed.
+
+| option | verdict |
+| --- | --- |
+| Sort only the keys of a re-keyed stage | They would miss the unsorted keys of a `keyBy` at a join, which is right today with one sender. |
+| Sort in `forKeys()`, under a new key format, as sets once were | The same jar would be refused at its next upgrade. Outputs record no format, so their keys would move in silence, and so would those of a hand-written codec around `JsonCodec`. |
+| Choose by each internal topic's and map's recorded format | It leaves out outputs again, and a new stage that sorts could feed an old one that does not. |
+| Record it beside the layouts, and look it up when a node starts | Only jobs that declare such keys look. A map that is not declared would be missed, unless every node of every job read the control log. |
+| One flag in the job's topology, and `Codec.canonical()` | Chosen. Workers have the topology before any call, savepoints and exports carry the flag, and a reader gets it with its routes. |
+
+No key format changes, so no upgrade is refused. `withUnsortedSets()` stays the one way for code to ask for the given order, and now covers trees too.
+The price is that a stage which is added to an older job does not sort either.
+
+A broadcast table stores no key, so every job finds its rows by the canonical form. It still lists them by the bytes as given, since a job may take the first rule that matches.
+
+A wrong guess was that an import could sort an older job's keys by merely reading its lines with the canonical codec. A line with `key_bytes`, or the entry of an undeclared map, would have kept its bytes and never been found.
+An import cannot sort all given bytes either, since a record in an `Object` is read back as a map, and written in another order. So the operator asks with a field of its own, `sort_keys`.

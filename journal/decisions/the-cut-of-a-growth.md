@@ -41,8 +41,8 @@ Four wrong answers, on real processes. Each is mended, and its script now passes
 | find | before | cause | mend |
 | --- | --- | --- | --- |
 | [TB4](../bugs/bug-TB4-two-growths-in-a-backlog.md) | 616 of 2,400 sound events were late | A new source judged records from before the cut by the floor. | The floor holds from the cut on, and such records go to the earlier source. |
-| [TB2](../bugs/bug-TB2-steps-from-the-floor.md) | 26 of 120 | It also stepped on from the floor for them. | Before the cut it goes by its partition alone. |
-| [TB1](../bugs/bug-TB1-a-partition-from-level-two.md) | 25 of 41 late events counted | A source from level 2 never kept its partition's watermark. | Every added source does. |
+| [TB8](../bugs/bug-TB8-steps-from-the-floor.md) | 26 of 120 | It also stepped on from the floor for them. | Before the cut it goes by its partition alone. |
+| [TB7](../bugs/bug-TB7-a-partition-from-level-two.md) | 25 of 41 late events counted | A source from level 2 never kept its partition's watermark. | Every added source does. |
 | [TB3](../bugs/bug-TB3-a-paused-leaders-cut.md) | 58 of 120 counted | The leader logged its own old ends. | Standbys offer theirs. |
 
 We first mended TB4 by the floor alone. That passed the script, but the returning key's old records still ran after its newer ones. When the twins showed such a record a later broadcast table (`GROWTH_IN_TWO_STEPS`, seed 4), we blamed that order.

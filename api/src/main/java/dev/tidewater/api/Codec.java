@@ -38,6 +38,15 @@ public interface Codec<T> {
     }
 
     /**
+     * Asked of what {@link #forKeys} returns: the codec that gives all equal keys the same bytes, if this one does not and must stay as it is
+     * for the keys that it has stored. A new job uses it, and an older job never does. Each must read what the other writes, and each call must
+     * return an equal codec. A codec that wraps another should pass the call on.
+     */
+    default Codec<T> canonical() {
+        return this;
+    }
+
+    /**
      * The codec that reads the keys or the values of a topic that others write. A schema's id may mean one thing in this topic and
      * another in the next. The result must equal this codec. A codec that wraps another should pass the call on.
      */

@@ -7,7 +7,6 @@ import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.api.spi.TrialCall;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,8 +16,6 @@ import java.util.Optional;
  * as its sender wrote it. See journal/decisions/spellings-of-a-key.md.
  */
 final class Rekeying<K, V> {
-    private static final int MAX_NAME_CHARS = 80;
-
     private final StageParts<K, V> whole;
     private final KeyedFunction<K, V> function;
     private final Output<K, SentRecord> topic;
@@ -26,7 +23,7 @@ final class Rekeying<K, V> {
     Rekeying(StageParts<K, V> whole, KeyedFunction<K, V> function) {
         this.whole = whole;
         this.function = function;
-        this.topic = Output.internal(topicOf(whole.name), whole.keyCodec, SentRecord.CODEC);
+        this.topic = Output.internal(KeyLayout.topicOf(whole.name), whole.keyCodec, SentRecord.CODEC);
     }
 
     List<Stage<?, ?>> stages() {
@@ -40,12 +37,6 @@ final class Rekeying<K, V> {
                 .map(source -> rekeyed.contains(source) ? KeyLayout.frontOf(source) : source)
                 .toList();
         return lookup.withSides(new TableLookup.Sides(was.stream(), was.table(), waiting, was.sharesKeyOrder()));
-    }
-
-    private static String topicOf(String stage) {
-        String legal =
-                stage.substring(0, Math.min(stage.length(), MAX_NAME_CHARS)).replaceAll("[^A-Za-z0-9_-]", "-");
-        return legal + (legal.equals(stage) ? "" : "-" + HexFormat.of().toHexDigits(stage.hashCode())) + "-rekeyed";
     }
 
     private Stage<K, V> front() {

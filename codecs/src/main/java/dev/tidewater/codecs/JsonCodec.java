@@ -33,6 +33,18 @@ public final class JsonCodec<T> implements Codec<T> {
     /** How Jackson complains of the type when a field comes again after the constructor has been called. */
     private static final String SET_AGAIN = "No fallback setter";
 
+    /** What is written in a fixed order. */
+    private enum Sorting {
+        /** Only maps, if the mapper says so. */
+        NONE,
+
+        /** Also what is declared as a set with no order of its own. */
+        DECLARED_SETS,
+
+        /** Whatever equal values may differ in. */
+        ALL
+    }
+
     private final Class<T> type;
     private final ObjectReader reader;
     private final ObjectReader inputReader;
@@ -40,6 +52,7 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectWriter outputWriter;
     private final ObjectMapper mapper;
     private final JsonLosses losses;
+    private final Sorting sorting;
     private final boolean sortsSets;
     private final boolean isForKeys;
     private final boolean isFlatRecord;
@@ -47,21 +60,31 @@ public final class JsonCodec<T> implements Codec<T> {
     /** Made when it is first asked for, and then kept, since declarations are compared by their codecs. */
     private @Nullable JsonCodec<T> forKeys;
 
-    private JsonCodec(Class<T> type, ObjectMapper mapper, boolean sortsSets, boolean isForKeys) {
+    private volatile @Nullable JsonCodec<T> canonical;
+
+    private JsonCodec(Class<T> type, ObjectMapper mapper, Sorting sorting, boolean isForKeys) {
         this.type = type;
         this.mapper = mapper;
         this.reader = mapper.readerFor(type).with(withAnyNames(mapper));
         this.inputReader = JsonInputs.checkedIn(mapper).readerFor(type);
-        this.sortsSets = sortsSets;
+        this.sorting = sorting;
+        this.sortsSets = sorting != Sorting.NONE && JsonFields.hasUnorderedSet(type, mapper);
         this.isForKeys = isForKeys;
         this.isFlatRecord = mapper.equals(STRICT) && JsonFlatRecords.isFlat(type, mapper);
         ObjectMapper plain = JsonEmptyObjects.refusedIn(mapper);
         ObjectMapper publishing = isForKeys ? plain : JsonOrderedMaps.keptIn(plain, type);
         // Other programs expect ISO 8601, which has offsets and no regions.
         ObjectMapper storing = isForKeys || !JsonTimes.HAS_JAR ? publishing : JsonZones.keptIn(publishing);
-        this.outputWriter = (sortsSets ? JsonSets.sortedIn(publishing) : publishing).writerFor(type);
-        this.writer = (sortsSets ? JsonSets.sortedIn(storing) : storing).writerFor(type);
+        this.outputWriter = sortingIn(publishing).writerFor(type);
+        this.writer = sortingIn(storing).writerFor(type);
         this.losses = new JsonLosses(mapper, isForKeys);
+    }
+
+    private ObjectMapper sortingIn(ObjectMapper plain) {
+        if (sorting == Sorting.ALL) {
+            return JsonCanonicalKeys.writtenBy(plain, type);
+        }
+        return sortsSets ? JsonSets.sortedIn(plain) : plain;
     }
 
     /**
@@ -76,7 +99,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
     public static <T> JsonCodec<T> of(Class<T> type, ObjectMapper mapper) {
         JsonTimes.requireJarFor(type, mapper);
-        return new JsonCodec<>(type, mapper, JsonFields.hasUnorderedSet(type, mapper), false);
+        return new JsonCodec<>(type, mapper, Sorting.DECLARED_SETS, false);
     }
 
     /** Reads the records of any of a registry's JSON Schemas, and for an output registers one that is worked out from the type. */
@@ -93,18 +116,35 @@ public final class JsonCodec<T> implements Codec<T> {
     // Keeps stored keys with a set in them reachable. Off by default, since equal keys can then have different bytes.
     // Turn it on when an upgrade is refused with its name, or the keys of an output must keep their bytes. No gain
     // was measured. See journal/bugs/bug-A17-five-silent-mistakes.md.
-    /** Writes sets as they iterate, as release 0.1 did, for keys that it has stored. Equal sets can then be different keys. */
+    /** Writes sets and trees as they iterate, as release 0.1 did, even in a new job. Equal ones can then be different keys. */
     public JsonCodec<T> withUnsortedSets() {
-        return new JsonCodec<>(type, mapper, false, isForKeys);
+        return new JsonCodec<>(type, mapper, Sorting.NONE, isForKeys);
     }
 
     /** A key's maps are all sorted, and its times have no regions. */
     @Override
     public synchronized Codec<T> forKeys() {
         if (forKeys == null) {
-            forKeys = isForKeys ? this : new JsonCodec<>(type, mapper, sortsSets, true);
+            forKeys = isForKeys ? this : new JsonCodec<>(type, mapper, sorting, true);
         }
         return forKeys;
+    }
+
+    /** It also sorts a key's trees and all its sets and maps, whatever they are declared as. */
+    @Override
+    public Codec<T> canonical() {
+        if (!isForKeys || sorting != Sorting.DECLARED_SETS) {
+            return this;
+        }
+        JsonCodec<T> made = canonical;
+        return made == null ? makeCanonical() : made;
+    }
+
+    private synchronized Codec<T> makeCanonical() {
+        if (canonical == null) {
+            canonical = new JsonCodec<>(type, mapper, Sorting.ALL, true);
+        }
+        return canonical;
     }
 
     @Override

@@ -61,7 +61,7 @@ final class JsonLosses {
         /** The objects that are being compared, to which a field may lead back. */
         private final IdentityHashMap<Object, Object> open = new IdentityHashMap<>(4);
 
-        /** Whether the field in hand is declared with a map whose order counts. */
+        /** Whether the field in hand is declared with a map whose order counts. In a key it never does. */
         private boolean keepsOrder;
 
         @SuppressWarnings("ReferenceEquality")
@@ -123,7 +123,7 @@ final class JsonLosses {
             }
             for (Field field : kept) {
                 boolean outerKeepsOrder = keepsOrder;
-                keepsOrder = ordered.computeIfAbsent(field, JsonLosses::hasOrderedMap);
+                keepsOrder = !isOfKeys && ordered.computeIfAbsent(field, JsonLosses::hasOrderedMap);
                 String loss = lossIn(valueOf(field, written), valueOf(field, read));
                 keepsOrder = outerKeepsOrder;
                 // A getter may give a default for null, which is then stored.

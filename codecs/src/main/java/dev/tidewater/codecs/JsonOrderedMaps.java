@@ -1,5 +1,10 @@
 package dev.tidewater.codecs;
 
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import java.io.StringWriter;
+import java.util.function.Predicate;
+import java.util.Collection;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.type.WritableTypeId;
@@ -26,25 +31,72 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a map in its own order where that order is part of its declared type. The mapper sorts every other map by its keys. */
+/** Writes maps in another order than the mapper would. In a value, a map keeps its own where that is part of its declared type. */
 final class JsonOrderedMaps extends JsonSerializer<Map<?, ?>> implements ContextualSerializer {
-    private final MapSerializer plain;
-    private final JavaType root;
+    /** Lists a map's keys in the order in which to write them. */
+    private interface Order {
+        Collection<?> of(Map<?, ?> map, MapSerializer plain) throws IOException;
+    }
 
-    private JsonOrderedMaps(MapSerializer plain, JavaType root) {
+    private final MapSerializer plain;
+    private final Predicate<@Nullable BeanProperty> applies;
+    private final Order order;
+
+    private JsonOrderedMaps(MapSerializer plain, Predicate<@Nullable BeanProperty> applies, Order order) {
         this.plain = plain;
-        this.root = root;
+        this.applies = applies;
+        this.order = order;
     }
 
     static ObjectMapper keptIn(ObjectMapper mapper, Class<?> root) {
+        return orderedIn(
+                mapper,
+                JsonOrderedMaps::isOrdered,
+                property -> property == null
+                        ? holdsOrdered(mapper.constructType(root))
+                        : holdsOrdered(property.getType()) || isReadInOrder(property),
+                (map, any) -> map.keySet());
+    }
+
+    /** For the keys of a mapper that sorts no maps, and so may be given one whose keys cannot be compared. */
+    static ObjectMapper allSortedIn(ObjectMapper mapper) {
+        return orderedIn(mapper, any -> true, any -> true, (map, plain) -> sorted(map, plain, mapper))
+                .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS);
+    }
+
+    private static Collection<?> sorted(Map<?, ?> map, MapSerializer plain, ObjectMapper mapper) throws IOException {
+        SerializerProvider provider = mapper.getSerializerProviderInstance();
+        Map<Object, String> names = new HashMap<>();
+        for (Object key : map.keySet()) {
+            StringWriter name = new StringWriter();
+            try (JsonGenerator out = mapper.createGenerator(name)) {
+                out.writeStartObject();
+                writerOf(key, plain, provider).serialize(key, out, provider);
+                out.writeNull();
+            }
+            names.put(key, name.toString());
+        }
+        return map.keySet().stream().sorted(Comparator.comparing(names::get)).toList();
+    }
+
+    @SuppressWarnings("unchecked") // It is the serializer of that map's keys.
+    private static JsonSerializer<Object> writerOf(@Nullable Object key, MapSerializer plain, SerializerProvider provider)
+            throws JsonMappingException {
+        return key == null
+                ? provider.findNullKeySerializer(TypeFactory.unknownType(), null)
+                : (JsonSerializer<Object>) plain.getKeySerializer();
+    }
+
+    private static ObjectMapper orderedIn(
+            ObjectMapper mapper, Predicate<JavaType> wanted, Predicate<@Nullable BeanProperty> applies, Order order) {
         BeanSerializerModifier modifier = new BeanSerializerModifier() {
             private static final long serialVersionUID = 1;
 
             @Override
             public JsonSerializer<?> modifyMapSerializer(
                     SerializationConfig config, MapType type, BeanDescription bean, JsonSerializer<?> plain) {
-                return plain instanceof MapSerializer jacksons && isOrdered(type)
-                        ? new JsonOrderedMaps(jacksons, config.constructType(root))
+                return plain instanceof MapSerializer jacksons && wanted.test(type)
+                        ? new JsonOrderedMaps(jacksons, applies, order)
                         : plain;
             }
         };
@@ -56,10 +108,8 @@ final class JsonOrderedMaps extends JsonSerializer<Map<?, ?>> implements Context
     public JsonSerializer<?> createContextual(SerializerProvider provider, @Nullable BeanProperty property)
             throws JsonMappingException {
         JsonSerializer<?> inContext = plain.createContextual(provider, property);
-        boolean isOrdered =
-                property == null ? holdsOrdered(root) : holdsOrdered(property.getType()) || isReadInOrder(property);
-        return isOrdered && inContext instanceof MapSerializer jacksons
-                ? new JsonOrderedMaps(jacksons, root)
+        return applies.test(property) && inContext instanceof MapSerializer jacksons
+                ? new JsonOrderedMaps(jacksons, applies, order)
                 : inContext;
     }
 
@@ -96,9 +146,9 @@ final class JsonOrderedMaps extends JsonSerializer<Map<?, ?>> implements Context
     }
 
     /** Jackson leaves a map as it is only if that is a sorted one, so this one is sorted by position. */
-    private static Map<?, ?> pinned(Map<?, ?> map) {
+    private Map<?, ?> pinned(Map<?, ?> map) throws IOException {
         Map<Object, Integer> positions = new HashMap<>();
-        map.keySet().forEach(key -> positions.put(key, positions.size()));
+        order.of(map, plain).forEach(key -> positions.put(key, positions.size()));
         Map<Object, Object> pinned = new TreeMap<>(Comparator.comparingInt(key -> positions.getOrDefault(key, -1)));
         pinned.putAll(map);
         return pinned;

@@ -1,5 +1,7 @@
 package dev.tidewater.codecs;
 
+import java.util.AbstractSet;
+import java.util.function.Predicate;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
@@ -56,17 +58,39 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     }
 
     private final ObjectMapper mapper;
+
+    /** Whether to sort the sets of a field, or for null those that are in no field. */
+    private final Predicate<@Nullable BeanProperty> sorts;
+
     private final JsonSerializer<?> original;
     private final JsonSerializer<Object> plain;
 
     @SuppressWarnings("unchecked") // It is Jackson's serializer for a collection, and is given nothing else.
-    private JsonSets(ObjectMapper mapper, JsonSerializer<?> original, JsonSerializer<?> plain) {
+    private JsonSets(ObjectMapper mapper, Predicate<@Nullable BeanProperty> sorts, JsonSerializer<?> original, JsonSerializer<?> plain) {
+        this.sorts = sorts;
         this.mapper = mapper;
         this.original = original;
         this.plain = (JsonSerializer<Object>) plain;
     }
 
+    /** Leaves alone a set whose order may be part of what a value means. */
     static ObjectMapper sortedIn(ObjectMapper original) {
+        return sortedIn(
+                original,
+                type -> type.isTypeOrSubTypeOf(Set.class),
+                property -> property == null || (holds(property.getType(), JsonSets::isUnordered) && !isReadInOrder(property)));
+    }
+
+    /** Leaves alone only what is declared as a set that sorts itself. */
+    static ObjectMapper allSortedIn(ObjectMapper original, Class<?> root) {
+        return sortedIn(original, type -> type.isTypeOrSubTypeOf(Set.class) || type.isTypeOrSuperTypeOf(AbstractSet.class), property -> {
+            JavaType declared = property == null ? original.constructType(root) : property.getType();
+            return !holds(declared, JsonSets::sortsItself)
+                    || holds(declared, type -> type.isTypeOrSubTypeOf(Set.class) && !sortsItself(type));
+        });
+    }
+
+    private static ObjectMapper sortedIn(ObjectMapper original, Predicate<JavaType> mayBeSet, Predicate<@Nullable BeanProperty> sorts) {
         ObjectMapper mapper = original.copy();
         return mapper.registerModule(new SimpleModule("sorted sets")
                 .setSerializerModifier(new BeanSerializerModifier() {
@@ -82,12 +106,12 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
                             // It takes no other kind of set, and a field that is declared as a Set may hold either.
                             JsonSerializer<?> forAny =
                                     new CollectionSerializer(type.getContentType(), false, null, null);
-                            return new JsonSets(mapper, plain, forAny);
+                            return new JsonSets(mapper, sorts, plain, forAny);
                         }
                         boolean isJacksons =
                                 plain instanceof CollectionSerializer || plain instanceof StringCollectionSerializer;
-                        return isJacksons && type.isTypeOrSubTypeOf(Set.class)
-                                ? new JsonSets(mapper, plain, plain)
+                        return isJacksons && mayBeSet.test(type)
+                                ? new JsonSets(mapper, sorts, plain, plain)
                                 : plain;
                     }
                 }));
@@ -96,16 +120,19 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     /** Whether it is declared as a set whose order is neither fixed nor part of what it means. */
     static boolean isUnordered(JavaType type) {
         return type.isTypeOrSubTypeOf(Set.class)
-                && !type.isTypeOrSubTypeOf(SortedSet.class)
-                && !type.isTypeOrSubTypeOf(EnumSet.class)
+                && !sortsItself(type)
                 && !type.isTypeOrSubTypeOf(LinkedHashSet.class);
+    }
+
+    private static boolean sortsItself(JavaType type) {
+        return type.isTypeOrSubTypeOf(SortedSet.class) || type.isTypeOrSubTypeOf(EnumSet.class);
     }
 
     @Override
     public JsonSerializer<?> createContextual(SerializerProvider provider, @Nullable BeanProperty property)
             throws JsonMappingException {
-        return property == null || (holdsUnordered(property.getType()) && !isReadInOrder(property))
-                ? new JsonSets(mapper, original, provider.handleSecondaryContextualization(plain, property))
+        return sorts.test(property)
+                ? new JsonSets(mapper, sorts, original, provider.handleSecondaryContextualization(plain, property))
                 : provider.handleSecondaryContextualization(original, property);
     }
 
@@ -122,19 +149,19 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
 
     @Override
     public void serialize(Object set, JsonGenerator out, SerializerProvider provider) throws IOException {
-        plain.serialize(sorted(set, provider), out, provider);
+        plain.serialize(set instanceof Set<?> ? sorted(set, provider) : set, out, provider);
     }
 
     @Override
     public void serializeWithType(Object set, JsonGenerator out, SerializerProvider provider, TypeSerializer types)
             throws IOException {
-        plain.serializeWithType(new LinkedHashSet<>(sorted(set, provider)), out, provider, types);
+        plain.serializeWithType(set instanceof Set<?> ? new LinkedHashSet<>(sorted(set, provider)) : set, out, provider, types);
     }
 
-    private static boolean holdsUnordered(JavaType type) {
-        return isUnordered(type)
-                || type.getBindings().getTypeParameters().stream().anyMatch(JsonSets::holdsUnordered)
-                || (type.isArrayType() && holdsUnordered(type.getContentType()));
+    private static boolean holds(JavaType type, Predicate<JavaType> wanted) {
+        return wanted.test(type)
+                || type.getBindings().getTypeParameters().stream().anyMatch(part -> holds(part, wanted))
+                || (type.isArrayType() && holds(type.getContentType(), wanted));
     }
 
     private List<@Nullable Object> sorted(Object set, SerializerProvider provider) throws IOException {

@@ -44,6 +44,11 @@ public final class OneSchemaKeys {
         }
 
         @Override
+        public Codec<T> canonical() {
+            return new Pinned<>(keys.canonical(), headerInHex);
+        }
+
+        @Override
         public byte[] encode(T key) {
             return keys.encode(key);
         }

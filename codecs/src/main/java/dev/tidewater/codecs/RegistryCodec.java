@@ -1,5 +1,6 @@
 package dev.tidewater.codecs;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
@@ -34,6 +35,8 @@ public final class RegistryCodec<T> implements Codec<T> {
 
     private final Set<ByteBuffer> headers;
     private final byte[] prefix;
+
+    private volatile @Nullable Codec<T> canonical;
 
     private RegistryCodec(Codec<T> body, List<Integer> ids, List<ByteBuffer> paths) {
         this.body = body;
@@ -112,6 +115,16 @@ public final class RegistryCodec<T> implements Codec<T> {
     @Override
     public Codec<T> forKeys() {
         return new RegistryCodec<>(body.forKeys(), ids, paths);
+    }
+
+    @Override
+    public Codec<T> canonical() {
+        Codec<T> made = canonical;
+        if (made == null) {
+            made = new RegistryCodec<>(body.canonical(), ids, paths);
+            canonical = made;
+        }
+        return made;
     }
 
     @Override

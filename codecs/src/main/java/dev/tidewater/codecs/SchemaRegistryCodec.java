@@ -41,6 +41,11 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     /** The header of what it writes. Null unless it has a subject. */
     private volatile @Nullable RegistryLookup<byte[]> header;
 
+    /** The codec that this is the canonical form of, which is the one that is told which id to write. */
+    private final @Nullable SchemaRegistryCodec<T> asGiven;
+
+    private volatile @Nullable Codec<T> canonical;
+
     // Guarded by this.
     private List<Integer> publishedIds = List.of();
     private boolean isHeaderInUse;
@@ -58,6 +63,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.isSubjectChosen = false;
         this.ids = OutputIds.OF_THE_SCHEMA;
         this.header = null;
+        this.asGiven = null;
         this.declaration = new Declaration(stored, null, null, false, ids);
         this.writersBySubjects = new ConcurrentHashMap<>();
         this.writers = writersUnder(List.of());
@@ -65,7 +71,8 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         variants.put(new Variant(declaration, List.of()), this);
     }
 
-    private SchemaRegistryCodec(SchemaRegistryCodec<T> origin, Codec<T> stored, Variant variant) {
+    private SchemaRegistryCodec(SchemaRegistryCodec<T> origin, Codec<T> stored, Variant variant, @Nullable SchemaRegistryCodec<T> asGiven) {
+        this.asGiven = asGiven;
         this.declaration = variant.declaration();
         this.stored = stored;
         this.format = origin.format;
@@ -76,7 +83,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         this.ids = declaration.ids();
         this.header = lookUpHeader(List.of());
         this.writersBySubjects = origin.writersBySubjects;
-        this.writers = writersUnder(variant.readSubjects());
+        this.writers = asGiven == null ? writersUnder(variant.readSubjects()) : asGiven.writers;
         this.variants = origin.variants;
     }
 
@@ -122,6 +129,19 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     @Override
     public Codec<T> forKeys() {
         return variant(stored.forKeys(), topic, subject, isSubjectChosen, ids);
+    }
+
+    @Override
+    public Codec<T> canonical() {
+        Codec<T> made = canonical;
+        if (made == null) {
+            Declaration declared = new Declaration(stored.canonical(), topic, subject, isSubjectChosen, ids);
+            made = declared.equals(declaration)
+                    ? this
+                    : new SchemaRegistryCodec<>(this, stored.canonical(), new Variant(declared, List.of()), this);
+            canonical = made;
+        }
+        return made;
     }
 
     @Override
@@ -244,7 +264,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     private SchemaRegistryCodec<T> variant(Codec<T> itsStored, Variant variant) {
-        return variants.computeIfAbsent(variant, any -> new SchemaRegistryCodec<>(this, itsStored, variant));
+        return variants.computeIfAbsent(variant, any -> new SchemaRegistryCodec<>(this, itsStored, variant, null));
     }
 
     private @Nullable RegistryLookup<byte[]> lookUpHeader(List<Integer> recorded) {
@@ -255,7 +275,7 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     private byte[] header() {
-        RegistryLookup<byte[]> lookup = header;
+        RegistryLookup<byte[]> lookup = asGiven == null ? header : asGiven.header;
         if (lookup == null) {
             throw new IllegalStateException(
                     "a codec that is in(registry) needs a subject to write; give it to an Output as it is, or call withSubject(...)");

@@ -193,8 +193,9 @@ class JsonLossesTest {
         usedUp.freeUnits = null;
 
         assertRefused(Peaks.class, new Peaks(new TreeSet<>(Comparator.reverseOrder())), "its comparator");
-        assertThatThrownBy(() -> JsonCodec.of(Recent.class).forKeys().encode(new Recent(backwards)))
-                .hasMessageContaining("order of its keys");
+        assertThat(JsonCodec.of(Recent.class).forKeys().encode(new Recent(backwards)))
+                .as("equal keys are one, in any order")
+                .isEqualTo(JsonCodec.of(Recent.class).encode(new Recent(new LinkedHashMap<>(new TreeMap<>(backwards)))));
         assertRefused(Map.class, Map.of(7L, 1), "as another type");
         assertRefused(Set.class, Set.of(7L), "of another class");
         assertRefused(Account.class, usedUp, ".freeUnits is null");

@@ -1,5 +1,7 @@
 package dev.tidewater.node;
 
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.api.Partitioner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -84,6 +86,70 @@ class KeySpellingsIT {
     }
 
     @Test
+    void rekeyingByAnImportClosesNoWindowTwiceAndGivesATreeOneState() throws Exception {
+        codeAndStore.set(0, "--jar=" + JobJar.write(directory.resolve("windows.jar"), MeterWindows.class));
+        try (TestCluster first = new TestCluster(directory.resolve("first"));
+                TestCluster second = new TestCluster(directory.resolve("second"))) {
+            StockKafka kafka = up(first, "--partitions=2", "--spares=0", "--unflushed", "--feature-level=2");
+            String ahead = keyIn(0);
+            String behind = keyIn(1);
+            sendAt(kafka, ahead, 210, 510);
+            sendAt(kafka, behind, 10, 110);
+            awaitWindows(kafka, "out", windowOf(ahead, 200, 1), windowOf(behind, 0, 1));
+            first.run("raise-feature-level", "--yes").succeeds();
+
+            Path export = exportOf(first);
+            String fields = "\"key_layouts\":{\"meters\":\"rekeyed\"},\"sort_keys\":true,";
+            Files.writeString(export, Files.readString(export).replace("\"writers\"", fields + "\"writers\""));
+            importing(export, "--id=again", "--partitions=2", "--start=exported").succeeds();
+            upAgain(second, kafka, "--partitions=2");
+            // The first is late in its partition, and the second is not in its own.
+            sendAt(kafka, ahead, 220);
+            sendAt(kafka, behind, 120);
+            sendAt(kafka, OWN.formatted(unitOf(ahead)), 520);
+            sendAt(kafka, ahead, 900);
+            sendAt(kafka, behind, 900);
+
+            awaitWindows(kafka, "again", windowOf(ahead, 500, 2), windowOf(behind, 100, 2));
+            assertThat(await().atMost(Run.PATIENCE).until(() -> kafka.read("again-late"), all -> !all.isEmpty()))
+                    .map(record -> new String(record.value(), UTF_8))
+                    .containsExactly("220");
+            assertThat(second.run("get", "--state=count.windows-100", ahead).succeeds()).contains("900");
+        }
+    }
+
+    /** One whose other spelling is in that partition too, so that both meet the same watermark. */
+    private static String keyIn(int partition) {
+        return IntStream.iterate(0, unit -> unit + 1)
+                .filter(unit -> Stream.of(OWN, OTHER)
+                        .map(spelling -> spelling.formatted(unit).getBytes(UTF_8))
+                        .allMatch(key -> Keys.partition(Partitioner.MURMUR2, key, 0, key.length, 2) == partition))
+                .mapToObj(OTHER::formatted)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static int unitOf(String key) {
+        return Integer.parseInt(key.split("\\D+", -1)[1]);
+    }
+
+    private static String windowOf(String key, long start, int count) {
+        return unitOf(key) + " at " + start + "=" + count;
+    }
+
+    private static void sendAt(StockKafka kafka, String key, long... times) throws Exception {
+        try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
+            for (long time : times) {
+                producer.send(new ProducerRecord<>("meters", key.getBytes(UTF_8), ("" + time).getBytes(UTF_8))).get();
+            }
+        }
+    }
+
+    private static void awaitWindows(StockKafka kafka, String topic, String... expected) {
+        awaitRecords(kafka, topic, List.of(expected));
+    }
+
+    @Test
     void aCheckedStageWaitsAtAnotherSpellingUntilAnOperatorVouches() throws Exception {
         try (TestCluster cluster = new TestCluster(directory.resolve("cluster"))) {
             StockKafka kafka = up(cluster, "--partitions=3", "--spares=0", "--unflushed", "--param=timers=yes");
@@ -115,13 +181,11 @@ class KeySpellingsIT {
             Path export = exportOf(first);
             Files.writeString(
                     export, Files.readString(export).replace("\"meters\":\"rekeyed\"", "\"meters\":\"checked\""));
-            Path offsets = Files.writeString(directory.resolve("offsets.csv"), "meters,0," + METERS + "\n");
             importing(
                             export,
                             "--id=again",
                             "--partitions=1",
-                            "--start=" + offsets,
-                            "--bootstrap=" + kafka.bootstrap(),
+                            "--start=exported",
                             "--param=timers=yes")
                     .succeeds();
             upAgain(second, kafka, "--partitions=1", "--param=timers=yes");
@@ -242,6 +306,10 @@ class KeySpellingsIT {
                 .boxed()
                 .flatMap(unit -> IntStream.rangeClosed(first, last).mapToObj(total -> unit + "=" + total))
                 .toList();
+        awaitRecords(kafka, topic, expected);
+    }
+
+    private static void awaitRecords(StockKafka kafka, String topic, List<String> expected) {
         assertThat(await().atMost(Run.PATIENCE).until(() -> kafka.read(topic), all -> all.size() >= expected.size()))
                 .map(record -> new String(record.key(), UTF_8) + "=" + new String(record.value(), UTF_8))
                 .containsExactlyInAnyOrderElementsOf(expected);

@@ -18,7 +18,7 @@ public final class Input<K, V> {
     Input(JobHarness harness, String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
         this.harness = harness;
         this.topic = topic;
-        this.keyWriter = writerOf(keyCodec.forKeys(), topic, true);
+        this.keyWriter = writerOf(keyCodec.forKeys().canonical(), topic, true);
         this.valueWriter = writerOf(valueCodec, topic, false);
     }
 

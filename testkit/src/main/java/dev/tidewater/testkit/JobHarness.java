@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Counter;
 import dev.tidewater.api.Gauge;
@@ -303,7 +304,7 @@ public final class JobHarness {
     @SuppressWarnings("unchecked")
     private static <K> byte[] encodeKey(Stage<K, ?> stage, Object key) {
         try {
-            return stage.keyCodec().encode((K) key);
+            return KeySpelling.CANONICAL.keysOf(stage).encode((K) key);
         } catch (ClassCastException e) {
             throw new IllegalArgumentException(
                     "the keys of stage " + stage.name() + " are not of " + key.getClass(), e);

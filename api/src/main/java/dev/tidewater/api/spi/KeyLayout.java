@@ -1,5 +1,7 @@
 package dev.tidewater.api.spi;
 
+import java.util.HexFormat;
+
 /**
  * For the engine, not for jobs: how a stage that reads a Kafka topic finds a key's state. It matters only if senders can
  * {@linkplain dev.tidewater.api.Codec#hasSeveralSpellings spell one key in several ways}, and it is fixed when the stage begins.
@@ -15,9 +17,17 @@ public enum KeyLayout {
     REKEYED;
 
     private static final String FRONT = ".as-sent";
+    private static final int MAX_NAME_CHARS = 80;
 
     /** The name of the stage that reads the topic for a re-keyed one. */
     public static String frontOf(String stage) {
         return stage + FRONT;
+    }
+
+    /** The internal topic between a re-keyed stage and its front. */
+    public static String topicOf(String stage) {
+        String legal =
+                stage.substring(0, Math.min(stage.length(), MAX_NAME_CHARS)).replaceAll("[^A-Za-z0-9_-]", "-");
+        return legal + (legal.equals(stage) ? "" : "-" + HexFormat.of().toHexDigits(stage.hashCode())) + "-rekeyed";
     }
 }

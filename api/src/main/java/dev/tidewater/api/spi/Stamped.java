@@ -86,6 +86,12 @@ public record Stamped<T>(
             return codec.olderFormats().stream().map(LAYOUT::concat).collect(Collectors.toSet());
         }
 
+        /** The queue of a map that expires has that map's keys for its values. */
+        @Override
+        public Codec<Stamped<T>> canonical() {
+            return KeySpelling.mattersTo(codec) ? new StampedCodec<>(codec.canonical()) : this;
+        }
+
         @Override
         public List<Codec<?>> parts() {
             return List.of(codec);

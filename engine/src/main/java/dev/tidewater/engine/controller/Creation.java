@@ -97,7 +97,8 @@ final class Creation {
                         ? context.ports().loop().wallMillis()
                         : 0,
                 Optional.of(new JobTopology.Graph(orders.graphVersion(), 0))
-                        .filter(graph -> graph.version() > 1 && featureLevel >= Feature.GRAPH_CHANGES.level()));
+                        .filter(graph -> graph.version() > 1 && featureLevel >= Feature.GRAPH_CHANGES.level()),
+ featureLevel >= Feature.CANONICAL_KEYS.level());
     }
 
     private static void create(

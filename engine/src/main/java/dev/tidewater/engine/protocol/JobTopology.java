@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionHistory;
@@ -30,6 +31,7 @@ import java.util.stream.Stream;
  * @param producerTag none for a job of one stage, or one that an earlier release created
  * @param featureLevel the level in force, which says what {@link Feature}s nodes may use
  * @param createdMillis the first part of its fencing tokens; 0 if it was created without {@link Feature#CREATION_TIME}
+ * @param hasCanonicalKeys see {@link KeySpelling}. It never changes, and a job from a savepoint has that savepoint's
  */
 public record JobTopology(
         @Field(1) String instance,
@@ -39,6 +41,7 @@ public record JobTopology(
         @Field(value = 4, optional = true) int featureLevel,
         @Field(value = 240, optional = true) long createdMillis,
         @Field(420) Optional<Graph> graph,
+        @Field(value = 1095, optional = true) boolean hasCanonicalKeys,
         @Derived PartitionIds ids) {
 
     /**
@@ -55,8 +58,9 @@ public record JobTopology(
             int producerTag,
             int featureLevel,
             long createdMillis,
-            Optional<Graph> graph) {
-        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, idsOf(inputs, graph));
+            Optional<Graph> graph,
+ boolean hasCanonicalKeys) {
+        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, hasCanonicalKeys, idsOf(inputs, graph));
     }
 
     public JobTopology(
@@ -66,7 +70,7 @@ public record JobTopology(
             int producerTag,
             int featureLevel,
             long createdMillis) {
-        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, Optional.empty());
+        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, Optional.empty(), false);
     }
 
     public JobTopology(String instance, List<Input> inputs, List<Topic> outputs) {
@@ -213,7 +217,7 @@ public record JobTopology(
                 producerTag,
                 featureLevel,
                 createdMillis,
-                graph);
+                graph, hasCanonicalKeys);
     }
 
     public JobTopology withChanged(Topic output) {
@@ -226,11 +230,20 @@ public record JobTopology(
                 producerTag,
                 featureLevel,
                 createdMillis,
-                graph);
+                graph, hasCanonicalKeys);
     }
 
     public JobTopology atFeatureLevel(int level) {
-        return new JobTopology(instance, inputs, outputs, producerTag, level, createdMillis, graph);
+        return new JobTopology(instance, inputs, outputs, producerTag, level, createdMillis, graph, hasCanonicalKeys);
+    }
+
+    public KeySpelling keySpelling() {
+        return KeySpelling.of(hasCanonicalKeys);
+    }
+
+    /** For a job that is yet to be created. */
+    public JobTopology withCanonicalKeys(boolean areCanonical) {
+        return new JobTopology(instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, areCanonical);
     }
 
     /** Whether every node of the job understands a feature, so that this one may use it. Once true, it stays true. */
@@ -251,7 +264,7 @@ public record JobTopology(
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, inputs.get(stage).with(state));
         return new JobTopology(
-                instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis, graph);
+                instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis, graph, hasCanonicalKeys);
     }
 
     /** For a job that is yet to be created, since it gives later stages other ids. */
@@ -260,7 +273,7 @@ public record JobTopology(
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, new Input(input.stage(), input.topic(), homes, input.timers(), input.state()));
         return new JobTopology(
-                instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis, graph);
+                instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis, graph, hasCanonicalKeys);
     }
 
     /** The id that the job publishes under, given one that Kafka has allotted. */

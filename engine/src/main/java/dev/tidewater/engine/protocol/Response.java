@@ -64,7 +64,8 @@ public sealed interface Response {
             @Field(2) String partitioner,
             @Field(3) int partitions,
             @Field(4) List<Grant.Source> owners,
-            @Field(350) Optional<AllOwners> all)
+            @Field(350) Optional<AllOwners> all,
+ @Field(value = 1095, optional = true) boolean hasCanonicalKeys)
             implements Response {}
 
     /** The owners of all a stage's ranges, as of a plan. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -38,6 +39,9 @@ final class DryCall implements Context {
         }
     }
 
+    /** It keeps no bytes, and a codec refuses the same keys in either. */
+    private static final KeySpelling ANY_SPELLING = KeySpelling.AS_GIVEN;
+
     private final long timestampMillis;
     private final Supplier<InputRecord> input;
     private final @Nullable BroadcastRows tables;
@@ -75,11 +79,11 @@ final class DryCall implements Context {
     @Override
     public <K, V> void emit(Output<K, V> output, K key, V value) {
         if (output.hasEventTime()) {
-            count(WholeRecords.encode(output, key, value, timestampMillis).bytes());
+            count(WholeRecords.encode(output, key, value, timestampMillis, ANY_SPELLING).bytes());
             return;
         }
         // A codec may refuse either.
-        long bytes = (long) OutputBytes.ofKey(output, key).length
+        long bytes = (long) OutputBytes.ofKey(output, key, ANY_SPELLING).length
                 + OutputBytes.ofValue(output, value).length
                 + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
         count(bytes);
@@ -87,7 +91,7 @@ final class DryCall implements Context {
 
     @Override
     public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
-        count(WholeRecords.encode(output, record, timestampMillis).bytes());
+        count(WholeRecords.encode(output, record, timestampMillis, ANY_SPELLING).bytes());
     }
 
     @Override

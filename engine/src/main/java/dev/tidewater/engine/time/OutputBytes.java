@@ -1,5 +1,7 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Output;
 import java.util.Objects;
 
@@ -7,10 +9,9 @@ import java.util.Objects;
 public final class OutputBytes {
     private OutputBytes() {}
 
-    public static <K> byte[] ofKey(Output<K, ?> output, K key) {
-        return output.isInternal()
-                ? output.keyCodec().encode(key)
-                : output.keyCodec().encodeOutput(key);
+    public static <K> byte[] ofKey(Output<K, ?> output, K key, KeySpelling spelling) {
+        Codec<K> keys = spelling.applyTo(output.keyCodec());
+        return output.isInternal() ? keys.encode(key) : keys.encodeOutput(key);
     }
 
     public static <V> byte[] ofValue(Output<?, V> output, V value) {

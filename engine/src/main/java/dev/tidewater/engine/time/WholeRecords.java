@@ -1,5 +1,6 @@
 package dev.tidewater.engine.time;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Header;
@@ -51,22 +52,22 @@ public final class WholeRecords {
     }
 
     /** A null value is left to the codec here, as in any output. */
-    public static <K, V> Entry encode(Output<K, V> output, K key, V value, long eventMillis) {
-        return entry(output, key, OutputBytes.ofValue(output, value), List.of(), eventMillis);
+    public static <K, V> Entry encode(Output<K, V> output, K key, V value, long eventMillis, KeySpelling spelling) {
+        return entry(output, key, OutputBytes.ofValue(output, value), List.of(), eventMillis, spelling);
     }
 
-    public static <K, V> Entry encode(Output<K, V> output, OutputRecord<K, V> record, long eventMillis) {
+    public static <K, V> Entry encode(Output<K, V> output, OutputRecord<K, V> record, long eventMillis, KeySpelling spelling) {
         if (output.isInternal()) {
             throw new IllegalArgumentException("'" + output.topic() + "' lies between stages, so it takes no headers"
                     + " or tombstones; emit a key and a value that holds what the next stage needs");
         }
         V value = record.value();
         byte[] valueBytes = value == null ? null : OutputBytes.ofValue(output, value);
-        return entry(output, record.key(), valueBytes, record.headers(), eventMillis);
+        return entry(output, record.key(), valueBytes, record.headers(), eventMillis, spelling);
     }
 
     private static <K> Entry entry(
-            Output<K, ?> output, K key, byte @Nullable [] value, List<Header> given, long eventMillis) {
+            Output<K, ?> output, K key, byte @Nullable [] value, List<Header> given, long eventMillis, KeySpelling spelling) {
         List<Header> headers = new ArrayList<>(given.size() + 1);
         for (Header header : given) {
             if (!header.name().startsWith(OutputRecord.RESERVED_PREFIX)) {
@@ -78,6 +79,6 @@ public final class WholeRecords {
         if (output.hasEventTime() && eventMillis != EventTime.NO_TIMESTAMP) {
             headers.add(new Header(Output.EVENT_TIME_HEADER, Long.toString(eventMillis)));
         }
-        return new Entry(OutputBytes.ofKey(output, key), value, headers);
+        return new Entry(OutputBytes.ofKey(output, key, spelling), value, headers);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.host;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
@@ -53,8 +54,13 @@ final class LoopAccess implements JobAccess, EngineAccess {
     }
 
     @Override
-    public byte[] keyOf(byte[] given, boolean isTyped) {
-        return StateRoutes.keyOfView(job, given, isTyped);
+    public Result<byte[]> keyOf(byte[] given, boolean isTyped) {
+        return StateRoutes.keyOfView(job, given, isTyped, this::keySpelling);
+    }
+
+    @Override
+    public Result<KeySpelling> keySpelling(String stage) {
+        return ask(then -> client.keySpelling(stage, then));
     }
 
     @Override

@@ -17,7 +17,7 @@ public interface JobAccess {
      *
      * @param isTyped whether a number is given in decimal
      */
-    byte[] keyOf(byte[] given, boolean isTyped);
+    Result<byte[]> keyOf(byte[] given, boolean isTyped);
 
     Result<JobStatus> status();
 

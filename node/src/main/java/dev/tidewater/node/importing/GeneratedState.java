@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyWriter;
@@ -86,7 +87,7 @@ public final class GeneratedState implements Import.Source {
         long call = calls.incrementAndGet();
         try {
             StageLayout stage = into.stage(stageName);
-            byte[] key = encode(stage.stage().keyCodec(), typedKey);
+            byte[] key = encode(KeySpelling.CANONICAL.keysOf(stage.stage()), typedKey);
             int partition = stage.partitionOf(key);
             if (into.takes(stage, partition, key)) {
                 into.submit(into.laneOf(partition), writer -> {
@@ -146,7 +147,7 @@ public final class GeneratedState implements Import.Source {
         @Override
         public <K, V> void put(MapSpec<K, V> spec, K mapKey, V value) {
             StageLayout.State state = declared(spec);
-            write(state, encode(((MapSpec<?, ?>) state.spec()).keyCodec(), mapKey), value);
+            write(state, encode(((MapSpec<?, ?>) state.spec()).keyCodec().canonical(), mapKey), value);
         }
 
         @Override

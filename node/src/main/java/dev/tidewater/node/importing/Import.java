@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
@@ -68,6 +69,11 @@ public final class Import {
         /** The confirmed skips that it knows of and that are of these inputs' records, oldest first. */
         default List<Savepoint.Skip> skipsIn(List<Savepoint.Input> inputs, Predicate<String> goesOn) {
             return List.of();
+        }
+
+        /** That of the keys which it has given. */
+        default KeySpelling keySpelling() {
+            return KeySpelling.CANONICAL;
         }
 
         /** Says that something was given at two origins. */
@@ -171,6 +177,16 @@ public final class Import {
             throw new IllegalArgumentException("the job has no stage '" + name + "'; it has " + stages.keySet());
         }
         return stage;
+    }
+
+    /** As {@link #stage}, but for the front of a stage that is not re-keyed here it gives that stage. */
+    public StageLayout stageOrItsBack(String name) {
+        return stages.values().stream()
+                .filter(back -> !stages.containsKey(name)
+                        && !back.stage().isInternal()
+                        && KeyLayout.frontOf(back.stage().name()).equals(name))
+                .findAny()
+                .orElseGet(() -> stage(name));
     }
 
     public Job job() {
@@ -282,7 +298,7 @@ public final class Import {
                 FeatureLevels.OF_THIS_BUILD.max(),
                 Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())),
                 0,
-                source.skipsIn(inputs, name -> start.goesOn(stage(name).stage())));
+                source.skipsIn(inputs, name -> start.goesOn(stage(name).stage())), source.keySpelling() == KeySpelling.CANONICAL);
     }
 
     private void requireSoundGraph(Source source, StartPositions start) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -110,8 +111,8 @@ public final class StageLayout {
     }
 
     /** A re-keyed stage would never find a key in another spelling than its codec's. */
-    public byte[] asStored(byte[] key) {
-        return stage.keyLayout() == KeyLayout.REKEYED ? respelt(stage.keyCodec(), key) : key;
+    public byte[] asStored(byte[] key, KeySpelling spelling) {
+        return stage.keyLayout() == KeyLayout.REKEYED ? respelt(spelling.keysOf(stage), key) : key;
     }
 
     private static <K> byte[] respelt(Codec<K> codec, byte[] key) {

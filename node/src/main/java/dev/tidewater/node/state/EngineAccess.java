@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
@@ -14,6 +15,9 @@ public interface EngineAccess {
      * many bytes, or there is no room for them.
      */
     Result<List<ReadAnswer>> readAll(List<Request.Read> reads, long mostBytes, AnswerRoom.Claim room);
+
+    /** @param stage any that has keys */
+    Result<KeySpelling> keySpelling(String stage);
 
     Result<Response.Saves> save(String label, boolean stop);
 

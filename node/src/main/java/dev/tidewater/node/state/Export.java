@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeySpelling;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
@@ -48,6 +49,7 @@ final class Export {
 
     private final Savepoint savepoint;
     private final Optional<Job> job;
+    private final KeySpelling spelling;
     private final JsonGenerator out;
     private final Map<String, Optional<NamedState>> statesOfPart = new HashMap<>();
     private final Map<Codec<?>, ExactJson> forms = new HashMap<>();
@@ -57,6 +59,7 @@ final class Export {
     private Export(Savepoint savepoint, Optional<Job> job, JsonGenerator out) {
         this.savepoint = savepoint;
         this.job = job;
+        this.spelling = KeySpelling.of(savepoint.hasCanonicalKeys());
         this.out = out;
     }
 
@@ -234,7 +237,7 @@ final class Export {
         begin(timer.isPresent() ? "timer" : isEntry ? "entry" : "value");
         byte[] key = timer.map(KeyedTimer::key).orElse(holder);
         out.writeStringField("stage", stageName);
-        writeField("key", stage.isPresent() ? stage.get().keyCodec() : null, key);
+        writeField("key", stage.isPresent() ? spelling.keysOf(stage.get()) : null, key);
         out.writeNumberField("offset", part.offsetOf(Keys.hash(key)));
         if (timer.isPresent()) {
             out.writeStringField("domain", timer.get().timer().domain().name().toLowerCase(Locale.ROOT));
@@ -254,7 +257,7 @@ final class Export {
             if (isEntry) {
                 writeField(
                         "at",
-                        state.spec() == null ? null : state.subKeyCodec(),
+                        state.spec() == null ? null : spelling.applyTo(state.subKeyCodec()),
                         Arrays.copyOfRange(name, CellNames.stateLength(name, name.length), name.length));
             }
             writeValue(state, cell);

@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeySpelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -79,6 +80,13 @@ public final class ExportFiles implements Import.Source {
 
     private final ExportedSkips skips = new ExportedSkips();
 
+    private final Set<KeySpelling> exportedSpellings = ConcurrentHashMap.newKeySet();
+
+    /** Empty if no export begins a file. Keys are then sorted, as for a new job, although an export may yet turn up. */
+    private Optional<KeySpelling> announcedSpelling = Optional.empty();
+
+    private boolean sortsKeys;
+    private volatile boolean hasSortedUnasked;
     private @Nullable ExportedRanges ranges;
     private Set<String> needingKeyBytes = Set.of();
 
@@ -97,19 +105,23 @@ public final class ExportFiles implements Import.Source {
 
     /** Those of the first export that begins a file. State from anywhere else is for a new job, and gets the bytes of its codecs. */
     public KeyLayouts keyLayouts() {
+        return fromFirstHeader(line -> ExportedKeys.read(line, writersIn(line))).orElse(KeyLayouts.OF_NEW_JOB);
+    }
+
+    private <T> Optional<T> fromFirstHeader(Function<ExportLine, T> read) {
         // A pipe can be read only once.
         for (Path file : files.stream().filter(Files::isRegularFile).toList()) {
             try (BufferedReader in = new BufferedReader(new InputStreamReader(open(file), UTF_8))) {
                 byte[] first = Objects.requireNonNullElse(in.readLine(), "").getBytes(UTF_8);
                 ExportLine line = ExportLine.of(JsonTree.parse(first, 0, first.length));
                 if (line.text("type").equals("savepoint")) {
-                    return ExportedKeys.read(line, writersIn(line));
+                    return Optional.of(read.apply(line));
                 }
             } catch (IOException | IllegalArgumentException _) {
                 // The import says what is wrong when it comes to that line.
             }
         }
-        return KeyLayouts.OF_NEW_JOB;
+        return Optional.empty();
     }
 
     /** Says that these stages go by their senders' bytes, which nothing but a line can tell. */
@@ -135,6 +147,8 @@ public final class ExportFiles implements Import.Source {
 
     @Override
     public void feed(Import into) {
+        announcedSpelling = fromFirstHeader(ExportedKeys::spellingIn);
+        sortsKeys = fromFirstHeader(ExportedKeys::asksToSort).orElse(false);
         try (Lanes parsers = new Lanes("parser", into.threads(), 2)) {
             int chunks = 0;
             for (int file = 0; file < files.size(); file++) {
@@ -150,6 +164,19 @@ public final class ExportFiles implements Import.Source {
             throw new ProblemException(files.getLast()
                     + ": an export begins but has no \"end\" line, so it was cut short or a file is missing");
         }
+        if (exportedSpellings.size() > 1) {
+            throw new ProblemException(
+                    "only some of these exports are of jobs that sort their keys. Add \"sort_keys\":true to the first line of each");
+        }
+        if (hasSortedUnasked && keySpelling() == KeySpelling.AS_GIVEN) {
+            throw new ProblemException(
+                    "the exported job did not sort its keys, and the import came to some of them before it knew that. Make the \"savepoint\" line the first of the first file, which must not be a pipe");
+        }
+    }
+
+    @Override
+    public KeySpelling keySpelling() {
+        return KeySpelling.of(!exportedSpellings.contains(KeySpelling.AS_GIVEN));
     }
 
     @Override
@@ -270,7 +297,7 @@ public final class ExportFiles implements Import.Source {
             }
             case "range" -> {
                 if (ranges != null) {
-                    ranges.add(into.stage(line.text("stage")), line);
+                    ranges.add(into, line);
                 }
             }
             case "value", "entry", "timer" -> {
@@ -279,7 +306,7 @@ public final class ExportFiles implements Import.Source {
                     exported = true;
                 }
                 StageLayout stage = into.stage(line.text("stage"));
-                byte[] key = stage.asStored(bytesOf(line, "key", stage.stage().keyCodec()));
+                byte[] key = stage.asStored(keyOf(line, "key", spelling -> spelling.keysOf(stage.stage())), announcedSpelling.orElse(KeySpelling.CANONICAL));
                 requireKeyBytes(stage.stage().name(), line, key);
                 int partition = stage.partitionOf(key);
                 if (into.takes(stage, partition, key)) {
@@ -307,6 +334,10 @@ public final class ExportFiles implements Import.Source {
         }
         List<JobSchema> own = writersIn(line);
         writers.put(origin, own);
+        if (ExportedKeys.asksToSort(line) && !sortsKeys) {
+            throw new IllegalArgumentException("a line with \"sort_keys\" must be the first of the first file, which must not be a pipe");
+        }
+        exportedSpellings.add(ExportedKeys.spellingIn(line));
         KeyLayouts layouts = ExportedKeys.read(line, own);
         into.job().stages().forEach(stage -> ExportedKeys.requireFollowed(layouts, stage));
         unendedExports.incrementAndGet();
@@ -367,6 +398,9 @@ public final class ExportFiles implements Import.Source {
                     "stage " + stage.stage().name() + " declares no state '" + name + "'; it has " + stage.declared()
                             + ". If the job keeps that state without declaring it, give --undeclared-state " + name);
         }
+        if (sortsKeys && isRaw && isEntry && !isAbandoned) {
+            throw new IllegalArgumentException("the keys of '" + name + "' cannot be sorted while they are only bytes. List that state in keeping(...), and export the savepoint again with that code");
+        }
         if (!isRaw && isEntry == state.spec() instanceof ValueSpec<?>) {
             throw new IllegalArgumentException("the state '" + name + "' is " + state.kind() + ", so its type is "
                     + (isEntry ? "value" : "entry"));
@@ -379,7 +413,7 @@ public final class ExportFiles implements Import.Source {
             return Optional.empty();
         }
         byte[] subKey = switch (state.spec()) {
-            case MapSpec<?, ?> map when isEntry -> bytesOf(line, "at", map.keyCodec());
+            case MapSpec<?, ?> map when isEntry -> keyOf(line, "at", spelling -> spelling.applyTo(map.keyCodec()));
             case ListSpec<?> _ -> positionOf(line);
             default -> WHOLE;
         };
@@ -425,6 +459,22 @@ public final class ExportFiles implements Import.Source {
                     + " finds its state by the senders' bytes, which may not be those of the job's codec."
                     + " Give them in base64 as \"key_bytes\", or leave that option out");
         }
+    }
+
+    private byte[] keyOf(ExportLine line, String field, Function<KeySpelling, Codec<?>> codecIn) {
+        Codec<?> asGiven = codecIn.apply(KeySpelling.AS_GIVEN);
+        Codec<?> codec = codecIn.apply(announcedSpelling.orElse(KeySpelling.CANONICAL));
+        if (codec.equals(asGiven)) {
+            return bytesOf(line, field, codec);
+        }
+        if (sortsKeys) {
+            return ExportedKeys.sorted(asGiven, bytesOf(line, field, asGiven));
+        }
+        byte[] key = bytesOf(line, field, codec);
+        if (announcedSpelling.isEmpty() && !hasSortedUnasked && !Arrays.equals(key, bytesOf(line, field, asGiven))) {
+            hasSortedUnasked = true;
+        }
+        return key;
     }
 
     private byte[] bytesOf(ExportLine line, String field, Codec<?> codec) {

@@ -1,5 +1,8 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.Codec;
+import java.util.Arrays;
+import dev.tidewater.api.spi.KeySpelling;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
@@ -14,15 +17,22 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The {@link KeyLayouts} of a savepoint, as a field of an export's first line. It lists the stages that do not go by the senders' bytes,
+ * The {@link KeyLayouts} and the {@link KeySpelling} of a savepoint, as fields of an export's first line. It lists the stages that do not go by the senders' bytes,
  * so an export of an earlier build, which has no such field, says the right thing too.
  */
 final class ExportedKeys {
     private static final String LAYOUTS = "key_layouts";
+    private static final String CANONICAL = "canonical_keys";
+
+    /** An operator adds it to the export of a job whose keys are not canonical. */
+    private static final String SORT = "sort_keys";
 
     private ExportedKeys() {}
 
     static void write(Savepoint savepoint, JsonGenerator out) throws IOException {
+        if (savepoint.hasCanonicalKeys()) {
+            out.writeBooleanField(CANONICAL, true);
+        }
         Map<String, KeyLayout> layouts =
                 new TreeMap<>(KeyLayouts.of(savepoint.writers(), false).recorded());
         layouts.values().removeIf(KeyLayout.SENDERS_BYTES::equals);
@@ -45,6 +55,24 @@ final class ExportedKeys {
                     .forEach((stage, word) -> layouts.put(String.valueOf(stage), named(String.valueOf(word))));
         }
         return new KeyLayouts(layouts, !writers.isEmpty());
+    }
+
+    static KeySpelling spellingIn(ExportLine header) {
+        return KeySpelling.of(header.optionalFlag(CANONICAL).orElse(false) || asksToSort(header));
+    }
+
+    static boolean asksToSort(ExportLine header) {
+        return header.optionalFlag(SORT).orElse(false);
+    }
+
+    /** Bytes that the job's codec would not write again are of a key that is read back as another, which cannot be sorted. */
+    static <K> byte[] sorted(Codec<K> asGiven, byte[] key) {
+        try {
+            K value = asGiven.decode(key, 0, key.length);
+            return Arrays.equals(key, asGiven.encode(value)) ? asGiven.canonical().encode(value) : key;
+        } catch (RuntimeException e) {
+            throw new IllegalArgumentException("its key cannot be sorted: " + e.getMessage(), e);
+        }
     }
 
     /** The layouts are chosen before the files are read, by their first lines alone. */

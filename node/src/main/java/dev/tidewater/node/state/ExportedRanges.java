@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.node.importing.Import;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -31,13 +32,23 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** The offsets and watermarks of an export's ranges, so that a job can go on exactly where its savepoint was cut. Thread-safe. */
+/**
+ * The offsets and watermarks of an export's ranges, so that a job can go on exactly where its savepoint was cut. If the import
+ * re-keys a stage, or ceases to, the ranges that read its topic go to whichever stage reads that now. Thread-safe.
+ */
 final class ExportedRanges implements StartPositions {
     private final Map<String, Savepoint.Input> inputs = new HashMap<>();
     private final Map<Integer, List<Checkpoint>> parts = new HashMap<>();
     private final Map<String, Long> highestWatermarks = new HashMap<>();
+    private final Map<String, Long> lowestWatermarks = new HashMap<>();
     private final Set<String> rewoundStages = new HashSet<>();
     private final ExportedRulings rulings = new ExportedRulings();
+
+    /** By the stage that reads a topic now, the other one that read it in the export. */
+    private final Map<String, String> earlierReaders = new HashMap<>();
+
+    /** Of the stages whose state is laid out anew. */
+    private final Map<String, List<StateNote>> movedNotes = new HashMap<>();
 
     ExportedRulings rulings() {
         return rulings;
@@ -45,31 +56,63 @@ final class ExportedRanges implements StartPositions {
 
     @Override
     public synchronized boolean goesOn(Stage<?, ?> stage) {
-        return inputs.containsKey(stage.name());
+        return inputs.containsKey(stage.name()) || isNewlyRekeyed(stage);
     }
 
     synchronized long highestWatermarkOf(Stage<?, ?> stage) {
-        return highestWatermarks.getOrDefault(stage.name(), WatermarkRule.NONE);
+        String reader = isNewlyRekeyed(stage) ? KeyLayout.frontOf(stage.name()) : stage.name();
+        return highestWatermarks.getOrDefault(reader, WatermarkRule.NONE);
     }
 
     @Override
     public List<Savepoint.Timeless> timeless() {
-        return rulings.timeless();
+        return rulings.timeless().stream()
+                .flatMap(record -> heirOf(record.stage()).stream()
+                        .map(stage -> new Savepoint.Timeless(stage, record.partition(), record.offset())))
+                .toList();
     }
 
-    /** Throws {@link IllegalArgumentException} if it is not a range of this stage. */
-    synchronized void add(StageLayout stage, ExportLine line) {
+    /** The stage that has an exported stage's input. It is empty for the internal topic of one that is no longer re-keyed. */
+    private synchronized Optional<String> heirOf(String exported) {
+        return earlierReaders.entrySet().stream()
+                .filter(reader -> reader.getValue().equals(exported))
+                .map(Map.Entry::getKey)
+                .findAny()
+                .or(() -> Optional.of(exported).filter(_ -> !earlierReaders.containsKey(exported)));
+    }
+
+    private boolean isNewlyRekeyed(Stage<?, ?> stage) {
+        return earlierReaders.containsKey(KeyLayout.frontOf(stage.name()));
+    }
+
+    /** Throws {@link IllegalArgumentException} if it is not a range of the job. */
+    synchronized void add(Import into, ExportLine line) {
+        String name = line.text("stage");
+        StageLayout named = into.stageOrItsBack(name);
+        Stage<?, ?> stage = named.stage();
+        boolean isRekeyed = stage.keyLayout() == KeyLayout.REKEYED;
+        boolean wasRekeyed = line.text("topic").equals(KeyLayout.topicOf(name));
+        if (!name.equals(stage.name())) {
+            earlierReaders.put(stage.name(), name);
+            add(named, line);
+        } else if (isRekeyed && !wasRekeyed) {
+            earlierReaders.put(KeyLayout.frontOf(name), name);
+            add(into.stage(KeyLayout.frontOf(name)), line);
+            movedNotes.merge(name, notesOf(line), StateNote::union);
+        } else if (wasRekeyed && !stage.isInternal() && !line.text("topic").equals(stage.input())) {
+            // Nothing is in flight in a savepoint, so the front's ranges say all but this.
+            movedNotes.merge(name, notesOf(line), StateNote::union);
+        } else {
+            add(named, line);
+        }
+    }
+
+    private void add(StageLayout stage, ExportLine line) {
         long partition = line.number("partition");
         if (partition < 0 || partition >= stage.partitions()) {
             throw new IllegalArgumentException(
                     "stage %s is to have %d partitions, so it has no partition %d. Give --partitions as the export has them"
                             .formatted(stage.stage().name(), stage.partitions(), partition));
-        }
-        if (stage.stage().keyLayout() == KeyLayout.REKEYED
-                && !line.text("topic").equals(stage.stage().input())) {
-            throw new IllegalArgumentException(
-                    "this range has read its topic itself, but stage %1$s is to be re-keyed. Give --start a file of offsets, and --watermark the lowest in the export if it has any. Or keep the senders' bytes with --same-key-bytes %1$s"
-                            .formatted(stage.stage().name()));
         }
         if (line.optionalNumber("grown_to").isPresent()) {
             throw new IllegalArgumentException(
@@ -97,6 +140,7 @@ final class ExportedRanges implements StartPositions {
         }
         Stream.concat(Stream.of(whole), leads.stream())
                 .forEach(position -> highestWatermarks.merge(input.stage(), position.watermark(), Math::max));
+        lowestWatermarks.merge(input.stage(), whole.watermark(), Math::min);
         // What held at the cut need not hold at an earlier offset.
         boolean isRewound = whole.offset() < line.optionalNumber("cut_at").orElse(0);
         if (isRewound) {
@@ -109,13 +153,16 @@ final class ExportedRanges implements StartPositions {
                 .afterSweeping(ExportedPast.readSweptDeletion(line))
                 .withReadEnds(readEndsOf(line))
                 .stoppingBefore(futureRecordsOf(line))
-                .noting(notesOf(line));
+                .noting(stage.stage().isFront() ? List.of() : notesOf(line));
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
                 .add(isRewound ? part : ExportedPast.readLoad(line, part));
     }
 
     @Override
     public synchronized Savepoint.Input inputOf(StageLayout stage) {
+        if (isNewlyRekeyed(stage.stage())) {
+            return new Savepoint.Input(stage.stage().name(), stage.stage().input(), true, stage.partitions());
+        }
         Savepoint.Input input = inputs.get(stage.stage().name());
         if (input == null) {
             throw new ProblemException(
@@ -125,12 +172,21 @@ final class ExportedRanges implements StartPositions {
         InputPast past = rewoundStages.contains(input.stage())
                 ? input.past().withoutBegun().withAcceptedGaps(Optional.empty())
                 : input.past();
-        return input.withPast(past).withVerdicts(rulings.verdictsOf(input.stage()));
+        return input.withPast(past).withVerdicts(rulings.verdictsOf(earlierReaders.getOrDefault(input.stage(), input.stage())));
     }
 
     @Override
     public synchronized List<Checkpoint> partsOf(StageLayout stage, int partition) {
+        List<StateNote> notes = movedNotes.getOrDefault(stage.stage().name(), List.of());
+        if (isNewlyRekeyed(stage.stage())) {
+            // Behind an internal topic, the watermark is the lowest of all that send to it.
+            long watermark = lowestWatermarks.getOrDefault(KeyLayout.frontOf(stage.stage().name()), WatermarkRule.NONE);
+            return List.of(Checkpoint.empty(new Epoch(0), Range.whole(stage.idOf(partition)), 0)
+                    .advancedTo(0, watermark)
+                    .noting(notes));
+        }
         List<Checkpoint> own = parts.getOrDefault(stage.idOf(partition), List.of()).stream()
+                .map(part -> part.noting(notes))
                 .sorted(Comparator.comparing(Checkpoint::range))
                 .toList();
         int covered = 0;

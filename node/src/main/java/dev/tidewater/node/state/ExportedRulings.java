@@ -66,7 +66,8 @@ final class ExportedRulings {
     }
 
     private static String stageOf(ExportLine line, Import into) {
-        return into.stage(line.text("stage")).stage().name();
+        var _ = into.stageOrItsBack(line.text("stage"));
+        return line.text("stage");
     }
 
     private static SchemaVerdict verdictIn(ExportLine line) {

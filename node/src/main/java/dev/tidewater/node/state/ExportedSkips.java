@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeyLayout;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
@@ -19,17 +20,27 @@ final class ExportedSkips {
 
     private record Placed(Savepoint.Skip skip, String topic, Optional<TopicId> topicId) {
         boolean isOf(Savepoint.Input input, Predicate<String> goesOn) {
-            if (!input.stage().equals(skip.stage())) {
-                return false;
-            }
             if (skip.timer().isPresent()) {
-                // Only then does the stage surely have as many partitions as it had.
-                return goesOn.test(input.stage());
+                // Only then does the stage surely have the partitions that it had.
+                String ownTopic = KeyLayout.topicOf(skip.stage());
+                return input.stage().equals(skip.stage())
+                        && topic.equals(ownTopic) == input.topic().equals(ownTopic)
+                        && goesOn.test(input.stage());
+            }
+            // The import may have given the stage a front, or taken that away.
+            if (!List.of(skip.stage(), KeyLayout.frontOf(skip.stage())).contains(input.stage())
+                    && !KeyLayout.frontOf(input.stage()).equals(skip.stage())) {
+                return false;
             }
             if (topicId.isPresent() && input.topicId().isPresent()) {
                 return topicId.equals(input.topicId());
             }
             return topic.equals(input.topic()) && goesOn.test(input.stage());
+        }
+
+        Savepoint.Skip in(Savepoint.Input input) {
+            return new Savepoint.Skip(
+                    input.stage(), skip.partition(), skip.offset(), skip.deadLetter(), skip.force(), skip.timer());
         }
     }
 
@@ -76,8 +87,7 @@ final class ExportedSkips {
     List<Savepoint.Skip> in(List<Savepoint.Input> inputs, Predicate<String> goesOn) {
         return skips.values().stream()
                 .flatMap(List::stream)
-                .filter(placed -> inputs.stream().anyMatch(input -> placed.isOf(input, goesOn)))
-                .map(Placed::skip)
+                .flatMap(placed -> inputs.stream().filter(input -> placed.isOf(input, goesOn)).map(placed::in))
                 .toList();
     }
 

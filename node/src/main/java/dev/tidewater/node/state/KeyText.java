@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeySpelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -40,8 +41,8 @@ final class KeyText {
      * The key of a stage. Those of a topic that others write are looked up as they are given, since its producer may write a key in
      * another way than the codec would. So are those of a codec of the job's own.
      */
-    static byte[] toKey(Stage<?, ?> stage, byte[] typed) {
-        Codec<?> codec = stage.keyCodec();
+    static byte[] toKey(Stage<?, ?> stage, byte[] typed, KeySpelling spelling) {
+        Codec<?> codec = spelling.keysOf(stage);
         if (!ReadersBytes.areSafeFor(codec)) {
             return typed;
         }
@@ -49,18 +50,18 @@ final class KeyText {
             return toBytes(codec, typed);
         }
         requireDecodable(codec, typed, "");
-        return respelt(stage, typed);
+        return respelt(stage, typed, spelling);
     }
 
     /** Runs no codec of the job's own, which could take what a reader types for a huge length and end this node. */
-    static byte[] toKeyOfView(Stage<?, ?> stage, byte[] typed) {
-        return PARSERS.containsKey(stage.keyCodec()) ? toBytes(stage.keyCodec(), typed) : respelt(stage, typed);
+    static byte[] toKeyOfView(Stage<?, ?> stage, byte[] typed, KeySpelling spelling) {
+        return PARSERS.containsKey(stage.keyCodec()) ? toBytes(stage.keyCodec(), typed) : respelt(stage, typed, spelling);
     }
 
     /** A stage that knows a key in one spelling can be asked in any, as far as its codec is safe to run. */
-    static byte[] respelt(Stage<?, ?> stage, byte[] key) {
+    static byte[] respelt(Stage<?, ?> stage, byte[] key, KeySpelling spelling) {
         return stage.keyLayout() != KeyLayout.SENDERS_BYTES && ReadersBytes.areSafeFor(stage.keyCodec())
-                ? toBytes(stage.keyCodec(), key)
+                ? toBytes(spelling.keysOf(stage), key)
                 : key;
     }
 

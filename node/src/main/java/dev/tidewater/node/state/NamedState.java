@@ -1,5 +1,6 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.spi.KeySpelling;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -41,6 +42,13 @@ record NamedState(String name, @Nullable StateSpec spec) {
                 .filter(entry -> entry.getValue().name().equals(storedName))
                 .map(entry -> new NamedState(entry.getKey(), entry.getValue()))
                 .findFirst();
+    }
+
+    /** The same, with a map's keys in a job's spelling. */
+    NamedState in(KeySpelling spelling) {
+        return spec instanceof MapSpec<?, ?> map
+                ? new NamedState(name, new MapSpec<>(map.name(), spelling.applyTo(map.keyCodec()), map.valueCodec()))
+                : this;
     }
 
     /** Bounds are a map's keys or a list's positions, as typed. */

@@ -1,5 +1,7 @@
 package dev.tidewater.node.state;
 
+import java.util.function.Function;
+import dev.tidewater.api.spi.KeySpelling;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
@@ -62,23 +64,37 @@ public final class StateRoutes {
      *
      * @param isTyped whether a number is given in decimal
      */
-    public static byte[] keyOfView(Job job, byte[] given, boolean isTyped) {
+    public static Result<byte[]> keyOfView(Job job, byte[] given, boolean isTyped, Function<String, Result<KeySpelling>> spellings) {
         if (job.stages().stream().allMatch(stage -> stage.view() == null)) {
             throw new IllegalArgumentException(
                     "this job has no view; read a state by its name, with 'get --state NAME' or /v1/state");
         }
         Stage<?, ?> stage = job.stages().get(JobTopology.stageNamed(job, "").orElseThrow());
-        if (isTyped) {
-            return KeyText.toKeyOfView(stage, given);
+        if (!isTyped) {
+            KeyText.requireRawKey(stage, given);
         }
-        KeyText.requireRawKey(stage, given);
-        return KeyText.respelt(stage, given);
+        return spellingFor(stage, Optional.empty(), spellings)
+                .map(spelling -> isTyped ? KeyText.toKeyOfView(stage, given, spelling) : KeyText.respelt(stage, given, spelling));
+    }
+
+    /** Only a read that could depend on it asks. */
+    private static Result<KeySpelling> spellingFor(
+            Stage<?, ?> stage, Optional<NamedState> state, Function<String, Result<KeySpelling>> spellings) {
+        boolean matters = KeySpelling.mattersTo(stage.keyCodec())
+                || state.map(NamedState::subKeyCodec).filter(KeySpelling::mattersTo).isPresent();
+        return matters ? spellings.apply(stage.name()) : Result.ok(KeySpelling.AS_GIVEN);
     }
 
     private Response read(Request request) {
         Optional<String> name = request.parameter("name");
         Stage<?, ?> stage = stageFor(request.parameter("stage"), name);
         Optional<NamedState> state = name.map(it -> NamedState.of(stage, it));
+        return Response.unlessFailed(
+                spellingFor(stage, state, engine::keySpelling),
+                spelling -> read(request, stage, state.map(it -> it.in(spelling)), spelling));
+    }
+
+    private Response read(Request request, Stage<?, ?> stage, Optional<NamedState> state, KeySpelling spelling) {
         Optional<Selection> cells = state.map(it -> it.select(
                 request.bytesOf("from").findFirst(),
                 request.bytesOf("until").findFirst(),
@@ -87,7 +103,7 @@ public final class StateRoutes {
         // journal/decisions/reads.md.
         boolean allowStale = request.isSet("stale");
         List<Read> reads = request.bytesOf("key")
-                .map(key -> new Read(stage.name(), KeyText.toKey(stage, key), cells, allowStale))
+                .map(key -> new Read(stage.name(), KeyText.toKey(stage, key, spelling), cells, allowStale))
                 .toList();
         if (reads.isEmpty() || reads.size() > MAX_KEYS) {
             throw new IllegalArgumentException("name from 1 to " + MAX_KEYS + " keys, as in ?key=a&key=b");

@@ -324,9 +324,9 @@ class ApiServerTest {
 
     private final class ScriptedJob implements JobAccess {
         @Override
-        public byte[] keyOf(byte[] given, boolean isTyped) {
+        public Result<byte[]> keyOf(byte[] given, boolean isTyped) {
             typed.add(isTyped);
-            return given;
+            return Result.ok(given);
         }
 
         @Override

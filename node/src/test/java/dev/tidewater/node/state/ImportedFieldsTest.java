@@ -1,5 +1,8 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.api.flow.KeyedFlow;
+import dev.tidewater.api.MapSpec;
+import com.fasterxml.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -620,11 +623,93 @@ class ImportedFieldsTest {
 
         assertThat(export).contains("key_bytes");
         assertThatThrownBy(() -> writeFromTheStart(rekeyed, export)).hasMessageContaining("was not re-keyed");
-        assertThatThrownBy(() -> write(rekeyed, edited, Set.of(), ExportFiles::positions))
-                .hasMessageContaining("Give --start a file of offsets");
-        assertThat(export(writeFromTheStart(rekeyed, edited), withJsonKeys()))
+        assertThat(export(write(rekeyed, edited, Set.of(), ExportFiles::positions), withJsonKeys()))
                 .contains("\"key\":{\"events\":1}")
                 .doesNotContain("key_bytes");
+    }
+
+    @Test
+    void rekeyingAndItsUndoingKeepEachPartitionsOffsetAndWatermark() throws IOException {
+        Job job = joiningTrees();
+        Job rekeyed = KeyLayouts.OF_NEW_JOB.applyTo(job, List.of());
+        partitions = 2;
+        String ranges = range("in", 0, 500)
+                + range("in", 1, 100)
+                + range("rows", 0, 400)
+                + range("rows", 1, 300)
+                + range("f", 0, 200)
+                + range("f", 1, 200);
+        Savepoint plain = write(job, ranges, Set.of(), ExportFiles::positions)
+                .withTimeless(List.of(new Savepoint.Timeless("in", 0, 9)));
+        String skip = "'skips':[{'stage':'in','topic':'in','partition':1,'offset':8}],".replace('\'', '"');
+        String layouts = "'key_layouts':{'in':'rekeyed','rows':'rekeyed'},".replace('\'', '"');
+
+        Savepoint split = write(
+                rekeyed,
+                export(plain, job).replace("\"writers\"", skip + layouts + "\"writers\""),
+                Set.of(),
+                ExportFiles::positions);
+        Savepoint joined =
+                write(job, export(split, job).replace("\"rekeyed\"", "\"checked\""), Set.of(), ExportFiles::positions);
+
+        assertThat(split.parts())
+                .map(part -> split.placeOf(part).input().stage() + " " + part.offset() + " at " + part.watermark())
+                .contains("in.as-sent 7 at 500", "in.as-sent 7 at 100", "rows.as-sent 7 at 400", "f 7 at 200")
+                .filteredOn(part -> part.startsWith("in ") || part.startsWith("rows "))
+                .containsExactly("in 0 at 100", "in 0 at 100", "rows 0 at 300", "rows 0 at 300");
+        assertThat(split.timeless()).containsExactly(new Savepoint.Timeless("in.as-sent", 0, 9));
+        assertThat(split.skips()).map(Savepoint.Skip::stage).containsExactly("in.as-sent");
+        assertThat(joined.parts()).isEqualTo(plain.parts());
+        assertThat(joined.inputs()).isEqualTo(plain.inputs());
+        assertThat(joined.timeless()).isEqualTo(plain.timeless());
+        assertThat(joined.skips()).map(Savepoint.Skip::stage).containsExactly("in");
+    }
+
+    @Test
+    void anExportsTreesAreSortedOnlyIfItsFirstLineSaysSo() throws IOException {
+        Job job = KeyLayouts.OF_NEW_JOB.applyTo(withTrees(), List.of());
+        String tree = "{'b':1,'a':2}".replace('\'', '"');
+        String cell = "{'type':'entry','stage':'in','key':%1$s,'state':'seen','at':%1$s,'value':1}%n"
+                .replace('\'', '"')
+                .formatted(tree);
+        Savepoint fresh = writeFromTheStart(job, cell);
+        String sorted = export(fresh, withTrees());
+        String older = sorted.replace("\"canonical_keys\":true,", "").replace("{\"a\":2,\"b\":1}", tree);
+
+        Savepoint kept = writeFromTheStart(job, older);
+        String toSort = older.replace("\"writers\"", "\"sort_keys\":true,\"writers\"");
+        String bytes = Base64.getEncoder().encodeToString(tree.getBytes(UTF_8));
+        Savepoint mended = writeFromTheStart(job, toSort.replace("\"at\":", "\"at_bytes\":\"" + bytes + "\",\"at\":"));
+        String raw = cell.replace("seen", "other").replace("\"at\":" + tree, "\"at\":{\"base64\":\"" + bytes + "\"}").replace("\"value\":1", "\"value\":{\"base64\":\"AA==\"}");
+
+        assertThat(List.of(fresh, kept, mended)).map(Savepoint::hasCanonicalKeys).containsExactly(true, false, true);
+        assertThat(export(kept, withTrees())).contains("\"key\":" + tree, "\"at\":" + tree);
+        assertThat(List.of(sorted, export(mended, withTrees())))
+                .allSatisfy(lines -> assertThat(lines).contains("\"a\":2").doesNotContain(tree, "_bytes"));
+        assertThatThrownBy(() -> writeFromTheStart(job, "\n" + older)).hasMessageContaining("the first of the first file");
+        assertThatThrownBy(() -> write(job, toSort + raw, Set.of("other"), ExportFiles::positions)).hasMessageContaining("cannot be sorted");
+    }
+
+    private static Job withTrees() {
+        return Job.reading("in", JsonCodec.of(JsonNode.class), Codecs.STRING)
+                .keeping(new MapSpec<>("seen", JsonCodec.of(JsonNode.class), Codecs.LONG))
+                .process((_, _, _) -> {});
+    }
+
+    /** Both sources keep state of their own, so both are re-keyed. */
+    private static Job joiningTrees() {
+        Codec<JsonNode> trees = JsonCodec.of(JsonNode.class);
+        Pipeline pipeline = new Pipeline();
+        Function<String, KeyedFlow<JsonNode, String>> latest = topic -> pipeline.from(
+                        Job.reading(topic, trees, Codecs.STRING)
+                                .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late")))
+                .byKey(Codecs.STRING)
+                .reduce("latest-" + topic, (_, next) -> next)
+                .byKey(Codecs.STRING);
+        latest.apply("in")
+                .join("f", latest.apply("rows").asTable(), (value, _) -> value)
+                .to(Output.appends("out", trees, Codecs.STRING));
+        return pipeline.job();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.tidewater.node.state;
 
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.api.spi.KeySpelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,9 +32,9 @@ class TypedKeysTest {
     void aTypedNumberIsNotTakenForTheBytesOfAnother() {
         Job job = keyedBy(Codecs.KAFKA_INT);
 
-        assertThat(StateRoutes.keyOfView(job, bytes("1234"), true)).isEqualTo(Codecs.KAFKA_INT.encode(1234));
-        assertThat(StateRoutes.keyOfView(job, bytes("1234"), false)).isEqualTo(bytes("1234"));
-        assertThatThrownBy(() -> StateRoutes.keyOfView(job, bytes("17"), false))
+        assertThat(keyOfView(job, bytes("1234"), true)).isEqualTo(Codecs.KAFKA_INT.encode(1234));
+        assertThat(keyOfView(job, bytes("1234"), false)).isEqualTo(bytes("1234"));
+        assertThatThrownBy(() -> keyOfView(job, bytes("17"), false))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining("typed=true");
     }
@@ -51,8 +53,8 @@ class TypedKeysTest {
             }
         });
 
-        assertThat(StateRoutes.keyOfView(job, bytes("abcd"), true)).isEqualTo(bytes("abcd"));
-        assertThat(KeyText.toKey(job.stages().getFirst(), bytes("abcd"))).isEqualTo(bytes("abcd"));
+        assertThat(keyOfView(job, bytes("abcd"), true)).isEqualTo(bytes("abcd"));
+        assertThat(KeyText.toKey(job.stages().getFirst(), bytes("abcd"), KeySpelling.CANONICAL)).isEqualTo(bytes("abcd"));
         assertThat(KeyText.toBound(job.stages().getFirst().keyCodec(), bytes("abcd")))
                 .isEqualTo(bytes("abcd"));
     }
@@ -61,7 +63,7 @@ class TypedKeysTest {
     void aProducersKeyIsLookedUpAsItWasWritten() {
         byte[] key = bytes("{\"id\": 2}");
 
-        assertThat(KeyText.toKey(keyedBy(LENIENT).stages().getFirst(), key)).isEqualTo(key);
+        assertThat(KeyText.toKey(keyedBy(LENIENT).stages().getFirst(), key, KeySpelling.CANONICAL)).isEqualTo(key);
     }
 
     @Test
@@ -89,5 +91,9 @@ class TypedKeysTest {
 
     private static byte[] bytes(String text) {
         return text.getBytes(UTF_8);
+    }
+
+    private static byte[] keyOfView(Job job, byte[] given, boolean isTyped) {
+        return ((Result.Ok<byte[]>) StateRoutes.keyOfView(job, given, isTyped, _ -> Result.ok(KeySpelling.CANONICAL))).value();
     }
 }

@@ -195,7 +195,8 @@ final class PartCopier {
                 state.requiredLevel(),
                 state.provenance().codecs(),
                 saving.sequence(),
-                SavedSkips.in(state, saving.parts()));
+                SavedSkips.in(state, saving.parts()),
+ state.layout().hasCanonicalKeys());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

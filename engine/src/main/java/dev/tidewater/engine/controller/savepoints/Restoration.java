@@ -133,7 +133,7 @@ public final class Restoration {
         JobTopology layout = homes.layout();
         List<Log.Extent> extents = homes.extents();
         BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) -> GrownOutputs.noteIn(
-                KeySchemas.inherit(prepared, savepoint),
+                KeySchemas.inherit(prepared, savepoint).withCanonicalKeys(savepoint.hasCanonicalKeys()),
                 savepoint,
                 context.ports().log(),
                 restored -> {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol.client;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.engine.keyspace.Keys;
@@ -78,6 +79,8 @@ public final class Client {
     /** The job that the routes are of. */
     private Optional<JobId> routedJob = Optional.empty();
 
+    private Optional<KeySpelling> keySpelling = Optional.empty();
+
     /** The owners of those of a stage's partitions that have been asked for. */
     private record Routes(Partitioner partitioner, int partitions, Map<Integer, List<Grant.Source>> owners) {
         int partitionOf(byte[] key) {
@@ -123,6 +126,27 @@ public final class Client {
                 },
                 deadline(),
                 result -> then.accept(result.map(Response.Value::answer)));
+    }
+
+    /** How the job spells its keys. That comes with the routes, so it needs a controller no more than a read of this stage does. */
+    public void keySpelling(String stage, Consumer<Result<KeySpelling>> then) {
+        persist(
+                attempt -> {
+                    Consumer<String> answer = why -> attempt.accept(knownSpelling()
+                            .map(Result::ok)
+                            .orElse(Result.failed(Result.Fault.UNAVAILABLE, why)));
+                    if (knownSpelling().isPresent()) {
+                        answer.accept("");
+                    } else {
+                        locate(new Request.Locate(stage, new byte[0]), answer);
+                    }
+                },
+                deadline(),
+                then);
+    }
+
+    private Optional<KeySpelling> knownSpelling() {
+        return keySpelling.filter(_ -> routedJob.equals(exchange.job()));
     }
 
     public void status(Consumer<Result<JobStatus>> then) {
@@ -241,6 +265,7 @@ public final class Client {
                         instance = owners.instance();
                     }
                     routedJob = asking;
+                    keySpelling = Optional.of(KeySpelling.of(owners.hasCanonicalKeys()));
                     Optional<Partitioner> partitioner = partitioners.stream()
                             .filter(each -> each.name().equals(owners.partitioner()))
                             .findFirst();

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.savepoint;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.PartitionIds;
@@ -41,6 +42,7 @@ import java.util.stream.IntStream;
  * @param sequence rises with each savepoint of a job, whatever its clocks do; 0 if none was recorded. It is never below the time
  *     of day, so that it compares with those of other jobs, and with {@link #takenMillis} where that has to stand in
  * @param skips those that had yet to take effect, oldest first
+ * @param hasCanonicalKeys see {@link KeySpelling}
  */
 public record Savepoint(
         @Field(1) SavepointId id,
@@ -55,7 +57,8 @@ public record Savepoint(
         @Field(value = 220, optional = true) int featureLevel,
         @Field(240) Optional<CodecHistory> codecs,
         @Field(value = 340, optional = true) long sequence,
-        @Field(410) List<Skip> skips) {
+        @Field(410) List<Skip> skips,
+ @Field(value = 1095, optional = true) boolean hasCanonicalKeys) {
     public static final WireFormat<Savepoint> FORMAT =
             WireFormat.leveled(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
@@ -81,7 +84,7 @@ public record Savepoint(
                 FeatureLevels.OF_THIS_BUILD.max(),
                 Optional.empty(),
                 0,
-                List.of());
+                List.of(), false);
     }
 
     /** Of a job about whose results nothing is known. */
@@ -294,7 +297,7 @@ public record Savepoint(
                 featureLevel,
                 codecs,
                 sequence,
-                skips);
+                skips, hasCanonicalKeys);
     }
 
     public Savepoint withTimeless(List<Timeless> records) {
@@ -311,6 +314,6 @@ public record Savepoint(
                 featureLevel,
                 codecs,
                 sequence,
-                skips);
+                skips, hasCanonicalKeys);
     }
 }

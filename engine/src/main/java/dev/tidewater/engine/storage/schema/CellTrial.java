@@ -1,5 +1,7 @@
 package dev.tidewater.engine.storage.schema;
 
+import java.util.stream.Stream;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
@@ -154,7 +156,8 @@ public final class CellTrial {
     }
 
     private static <K> void requireSameKey(Codec<K> codec, byte[] stored, String otherwise) {
-        if (!Arrays.equals(stored, codec.encode(codec.decode(stored, 0, stored.length)))) {
+        K key = codec.decode(stored, 0, stored.length);
+        if (Stream.of(KeySpelling.values()).noneMatch(spelling -> Arrays.equals(stored, spelling.applyTo(codec).encode(key)))) {
             throw new IllegalStateException(otherwise);
         }
     }

@@ -146,8 +146,8 @@ public final class GraphDiff {
     /** Why a job must not start from imported state in some stages and empty in the others, if it must not. */
     public static Optional<String> obstacleToImport(Job job, Exported exported) {
         List<String> imported = exported.stages();
-        List<JobSchema> writers = exported.writers();
         JobSchema own = JobSchema.of(job, List.of());
+        List<JobSchema> writers = exported.writers().stream().map(writer -> KeyLayouts.relaidAs(own, writer)).toList();
         List<StageSchema> kept = own.stages().stream()
                 .filter(stage -> imported.contains(stage.name()))
                 .map(stage -> writers.reversed().stream()

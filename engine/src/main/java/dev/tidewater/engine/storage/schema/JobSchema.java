@@ -77,6 +77,10 @@ public record JobSchema(
                     name, moved, keyFormat, records, states, keyFields, sides, checksKeys, hasImportedKeys);
         }
 
+        StageSchema withStates(List<StateSchema> others) {
+            return new StageSchema(name, wiring, keyFormat, records, others, keyFields, sides, checksKeys, hasImportedKeys);
+        }
+
         /** As an import writes it. */
         public StageSchema imported() {
             return new StageSchema(name, wiring, keyFormat, records, states, keyFields, sides, checksKeys, checksKeys);

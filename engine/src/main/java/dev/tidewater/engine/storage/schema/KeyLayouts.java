@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.schema;
 
+import java.util.ArrayList;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
@@ -69,6 +70,25 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
         return new KeyLayouts(layouts, choosesForOthers);
     }
 
+    /** The graph that an export's code would have had with the fronts of the code that imports it. */
+    static JobSchema relaidAs(JobSchema importing, JobSchema writer) {
+        List<JobSchema.StageSchema> stages = new ArrayList<>(writer.stages());
+        for (JobSchema.StageSchema was : writer.stages()) {
+            Optional<JobSchema.StageSchema> now = importing.stageNamed(was.name());
+            Optional<JobSchema.StageSchema> oldFront = writer.stageNamed(KeyLayout.frontOf(was.name()));
+            Optional<JobSchema.StageSchema> newFront = importing.stageNamed(KeyLayout.frontOf(was.name()));
+            boolean gainsFront = newFront.isPresent() && was.records().isEmpty();
+            boolean losesFront = oldFront.isPresent() && now.filter(it -> it.records().isEmpty()).isPresent();
+            if (gainsFront || losesFront) {
+                int place = stages.indexOf(was);
+                stages.set(place, now.orElseThrow().withStates(was.states()));
+                newFront.ifPresent(front -> stages.add(place, front));
+                oldFront.ifPresent(stages::remove);
+            }
+        }
+        return new JobSchema(stages, writer.abandoned(), writer.namesLostFields(), writer.sameFields(), writer.prints());
+    }
+
     /** The names of some stages that are to be dropped, and of the fronts that they may have. */
     public static List<String> withFronts(List<String> stages) {
         return stages.stream()
@@ -125,7 +145,7 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
             throw new IllegalArgumentException(
                     ("stage %1$s is re-keyed, and this code gives it event time and a function with timers. In a backlog an event could then pass a timer"
                                     + " that is due. Put inTimeOrder() before the function. Or export a savepoint with the old code, change \"%1$s\":\"rekeyed\""
-                                    + " to \"%1$s\":\"checked\" in its first line, and import that with this code, a file of the offsets and the export's lowest --watermark")
+                                    + " to \"%1$s\":\"checked\" in its first line, and import that with this code and --start exported")
                             .formatted(stage.name()));
         }
     }

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import java.util.Comparator;
+import java.util.Arrays;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -114,6 +116,7 @@ final class DecodedRows<K, V> {
 
     private List<Map.Entry<K, V>> decode(List<Row<K, V>> rows, Consumer<RuntimeException> onRefusal) {
         return rows.stream()
+                .sorted(Comparator.comparing(Row::listedKey, Arrays::compareUnsigned))
                 .map(row -> Map.entry(row.key(), valueOf(row, onRefusal).orElseThrow()))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Partitioner;
@@ -24,7 +25,7 @@ final class Row<K, V> {
 
     private static final int MAX_BYTES_SHOWN = 512;
 
-    /** A key as the job's codec writes it, however the sender did. A key that cannot be decoded has only the sender's bytes. */
+    /** A key in its canonical form, however the sender wrote it. A key that cannot be decoded has only the sender's bytes. */
     static final class Identity implements Comparable<Identity> {
         private final byte[] bytes;
         private final boolean isDecoded;
@@ -35,7 +36,7 @@ final class Row<K, V> {
         }
 
         static <K> Identity of(BroadcastTable<K, ?> table, K key) {
-            return new Identity(table.keyCodec().encode(key), true);
+            return new Identity(table.keyCodec().canonical().encode(key), true);
         }
 
         boolean isDecoded() {
@@ -77,6 +78,10 @@ final class Row<K, V> {
     private final boolean isOversized;
     private final Identity identity;
     private @Nullable K key;
+
+    /** What it is listed by, if that is not its identity. No job's listing changes with its spelling, then. */
+    private byte @Nullable [] keyAsGiven;
+
     private @Nullable Throwable keyFailure;
     private @Nullable V value;
     private boolean isReplaced;
@@ -132,6 +137,10 @@ final class Row<K, V> {
 
     Identity identity() {
         return identity;
+    }
+
+    byte[] listedKey() {
+        return keyAsGiven == null ? identity.bytes : keyAsGiven;
     }
 
     boolean isTombstone() {
@@ -237,7 +246,10 @@ final class Row<K, V> {
     private Identity identify() {
         try {
             key = decodeKey();
-            return Identity.of(table, key);
+            Identity found = Identity.of(table, key);
+            byte[] asGiven = KeySpelling.mattersTo(table.keyCodec()) ? table.keyCodec().encode(key) : found.bytes;
+            keyAsGiven = Arrays.equals(asGiven, found.bytes) ? null : asGiven;
+            return found;
         } catch (Throwable e) {
             keyFailure = JobFailure.of(e);
             return new Identity(keyBytes, false);

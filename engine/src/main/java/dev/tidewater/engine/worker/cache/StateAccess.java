@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.cache;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
@@ -61,8 +62,8 @@ public final class StateAccess implements CallState {
         private int calls;
 
         @Override
-        public CallState newCall(Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec) {
-            return new StateAccess(this, misses, checkThread, checkSpec);
+        public CallState newCall(Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec, KeySpelling spelling) {
+            return new StateAccess(this, misses, checkThread, checkSpec, spelling);
         }
 
         @Override
@@ -77,6 +78,7 @@ public final class StateAccess implements CallState {
     private final Misses misses;
     private final Runnable checkThread;
     private final Consumer<StateSpec> checkSpec;
+    private final KeySpelling spelling;
     private final WriteSet writes = new WriteSet();
     private final CellReader reader = new CellReader();
     private final List<byte[]> prefetches = new ArrayList<>(0);
@@ -94,11 +96,12 @@ public final class StateAccess implements CallState {
     private boolean isOverEarlierWrites;
 
     public StateAccess(Shared shared, Misses misses) {
-        this(shared, misses, () -> {}, _ -> {});
+        this(shared, misses, () -> {}, _ -> {}, KeySpelling.CANONICAL);
     }
 
-    private StateAccess(Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec) {
+    private StateAccess(Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec, KeySpelling spelling) {
         this.checkSpec = checkSpec;
+        this.spelling = spelling;
         this.checkThread = checkThread;
         this.shared = shared;
         this.misses = misses;
@@ -177,7 +180,8 @@ public final class StateAccess implements CallState {
 
     @Override
     public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
-        return new StoredMap<>(this, startOf(spec, MapSpec.class), spec.keyCodec(), spec.valueCodec());
+        // The values may be the keys of another map.
+        return new StoredMap<>(this, startOf(spec, MapSpec.class), spelling.applyTo(spec.keyCodec()), spelling.applyTo(spec.valueCodec()));
     }
 
     @Override

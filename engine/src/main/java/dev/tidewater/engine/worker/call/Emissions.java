@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
@@ -23,6 +24,7 @@ final class Emissions {
     }
 
     private final Stage<?, ?> stage;
+    private final KeySpelling spelling;
     private final Envelopes envelopes;
     private final List<Output<?, ?>> outputs;
 
@@ -39,6 +41,7 @@ final class Emissions {
     Emissions(
             Job job,
             Stage<?, ?> stage,
+ KeySpelling spelling,
             IntUnaryOperator maxRecordBytes,
             BooleanSupplier hasHugeKey,
             Envelopes envelopes) {
@@ -46,6 +49,7 @@ final class Emissions {
         this.hasHugeKey = hasHugeKey;
         this.maxRecordBytes = maxRecordBytes;
         this.stage = stage;
+ this.spelling = spelling;
         this.outputs = stage.outputs();
         this.outputPlaces = outputs.stream().mapToInt(job.outputs()::indexOf).toArray();
     }
@@ -66,7 +70,7 @@ final class Emissions {
     /** @param keyIsHot whether an upsert is likely to be replaced within its commit, so that encoding is best put off */
     <K, V> void add(Output<K, V> output, K key, V value, boolean keyIsHot) {
         int index = placeOf(output);
-        byte[] keyBytes = OutputBytes.ofKey(output, key);
+        byte[] keyBytes = OutputBytes.ofKey(output, key, spelling);
         Unencoded<V> late = keyIsHot && output.upserts() ? Unencoded.of(keyBytes, output.valueCodec(), value) : null;
         int maxBytes = maxRecordBytes.applyAsInt(index);
         if (late != null && late.mostBytes() <= maxBytes) {

@@ -198,8 +198,8 @@ public final class JobCall<K, V>
         this.parking = new Parking(coroutines);
         this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
         this.pins = states.newPins();
-        this.access = states.newCall(new Misses(), parking::requireItsThread, this::check);
-        this.emissions = new Emissions(job, stage, maxRecordBytes, this::hasHugeKey, this::envelope);
+        this.access = states.newCall(new Misses(), parking::requireItsThread, this::check, layout.keySpelling());
+        this.emissions = new Emissions(job, stage, layout.keySpelling(), maxRecordBytes, this::hasHugeKey, this::envelope);
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);
@@ -447,7 +447,7 @@ public final class JobCall<K, V>
     public <OK, OV> void emit(Output<OK, OV> output, OK key, OV value) {
         parking.requireItsThread();
         if (output.hasEventTime()) {
-            emissions.addWhole(output, WholeRecords.encode(output, key, value, timestampMillis));
+            emissions.addWhole(output, WholeRecords.encode(output, key, value, timestampMillis, layout.keySpelling()));
         } else {
             // Unencoded values are counted at their most, so only the first few are left so.
             emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MAX_EVENT_BYTES);
@@ -458,7 +458,7 @@ public final class JobCall<K, V>
     @Override
     public <OK, OV> void emit(Output<OK, OV> output, OutputRecord<OK, OV> record) {
         parking.requireItsThread();
-        emissions.addWhole(output, WholeRecords.encode(output, record, timestampMillis));
+        emissions.addWhole(output, WholeRecords.encode(output, record, timestampMillis, layout.keySpelling()));
         limitEmissions();
     }
 
@@ -687,7 +687,7 @@ public final class JobCall<K, V>
         }
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
-        if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes())) {
+        if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes(), layout.keySpelling())) {
             refusal = KeyCheck.refusal(stage);
             throw refusal;
         }

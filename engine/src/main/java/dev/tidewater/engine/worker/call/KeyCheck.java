@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeyUse;
@@ -11,10 +12,10 @@ final class KeyCheck {
     private KeyCheck() {}
 
     /** Whether another sender could have written this key in other bytes, which would be in another partition. */
-    static <K> boolean fails(Stage<K, ?> stage, K key, byte[] sent) {
+    static <K> boolean fails(Stage<K, ?> stage, K key, byte[] sent, KeySpelling spelling) {
         return stage.keyLayout() == KeyLayout.CHECKED
                 && stage.keyUse() != KeyUse.NONE
-                && !Arrays.equals(sent, stage.keyCodec().encode(key));
+                && !Arrays.equals(sent, spelling.keysOf(stage).encode(key));
     }
 
     static RuntimeException refusal(Stage<?, ?> stage) {

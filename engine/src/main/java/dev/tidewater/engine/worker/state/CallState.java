@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.state;
 
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.engine.storage.cell.PageQuery;
@@ -25,8 +26,9 @@ public interface CallState extends KeyState {
         /**
          * @param checkThread throws if the job's code has come on a thread of its own
          * @param checkSpec throws if it must not touch that state
+         * @param spelling that of the keys of maps
          */
-        CallState newCall(Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec);
+        CallState newCall(Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec, KeySpelling spelling);
 
         Pins newPins();
     }

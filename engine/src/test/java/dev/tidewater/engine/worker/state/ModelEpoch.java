@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.state;
 
+import dev.tidewater.api.spi.KeySpelling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -36,7 +37,7 @@ final class ModelEpoch implements PageSource {
         this.memory = memory;
         this.random = new Random(seed);
         this.backend = memory.newBackend(this);
-        this.call = memory.newCalls().newCall(this::await, () -> {}, _ -> {});
+        this.call = memory.newCalls().newCall(this::await, () -> {}, _ -> {}, KeySpelling.CANONICAL);
     }
 
     /** A later epoch of the same keys, whose source has all that this one has applied. */

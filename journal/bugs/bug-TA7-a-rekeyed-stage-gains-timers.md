@@ -1,4 +1,4 @@
-# TA1. A re-keyed stage that gained timers in event time missed alarms
+# TA7. A re-keyed stage that gained timers in event time missed alarms
 
 **Fixed.** Such code is refused before it runs, and the refusal names two ways on.
 

@@ -1,4 +1,4 @@
-# TB2. With steppingAtMost, a backlog over a growth sent sound events to the late topic
+# TB8. With steppingAtMost, a backlog over a growth sent sound events to the late topic
 
 **Fixed.** Rank 2, wrong answer.
 

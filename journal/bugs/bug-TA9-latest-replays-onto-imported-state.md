@@ -1,4 +1,4 @@
-# TA4. `import --start latest` replayed a topic onto imported counts
+# TA9. `import --start latest` replayed a topic onto imported counts
 
 **Fixed.** Imported state counts as having a table's rows in any stage that the table's changes reach.
 

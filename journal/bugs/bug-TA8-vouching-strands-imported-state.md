@@ -1,4 +1,4 @@
-# TA2. `--same-key-bytes` stranded imported state
+# TA8. `--same-key-bytes` stranded imported state
 
 **Fixed.** The option is refused where the stored keys are in the job's own spelling and no sender has confirmed that.
 

@@ -1,4 +1,4 @@
-# TB1. After an upgrade, a new growth counted events that were late in their own partition
+# TB7. After an upgrade, a new growth counted events that were late in their own partition
 
 **Fixed.** Rank 2, wrong answer.
 
