@@ -140,7 +140,8 @@ final class JsonCanonicalKeys {
                 : (authority == null && uri.getRawPath().startsWith("//") ? "//" : part("//", authority, ""))
                         + uri.getRawPath()
                         + part("?", uri.getRawQuery(), "");
-        String text = part("", uri.getScheme(), ":").toLowerCase(Locale.ROOT) + rest + part("#", uri.getRawFragment(), "");
+        String text =
+                part("", uri.getScheme(), ":").toLowerCase(Locale.ROOT) + rest + part("#", uri.getRawFragment(), "");
         try {
             URI normal = URI.create(
                     ESCAPE.matcher(text).replaceAll(escape -> escape.group().toUpperCase(Locale.ROOT)));

@@ -1,10 +1,5 @@
 package dev.tidewater.codecs;
 
-import com.fasterxml.jackson.databind.type.TypeFactory;
-import com.fasterxml.jackson.databind.SerializationFeature;
-import java.io.StringWriter;
-import java.util.function.Predicate;
-import java.util.Collection;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.type.WritableTypeId;
@@ -15,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationConfig;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
@@ -23,12 +19,16 @@ import com.fasterxml.jackson.databind.ser.BeanSerializerModifier;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import com.fasterxml.jackson.databind.ser.std.MapSerializer;
 import com.fasterxml.jackson.databind.type.MapType;
+import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes maps in another order than the mapper would. In a value, a map keeps its own where that is part of its declared type. */
@@ -80,8 +80,8 @@ final class JsonOrderedMaps extends JsonSerializer<Map<?, ?>> implements Context
     }
 
     @SuppressWarnings("unchecked") // It is the serializer of that map's keys.
-    private static JsonSerializer<Object> writerOf(@Nullable Object key, MapSerializer plain, SerializerProvider provider)
-            throws JsonMappingException {
+    private static JsonSerializer<Object> writerOf(
+            @Nullable Object key, MapSerializer plain, SerializerProvider provider) throws JsonMappingException {
         return key == null
                 ? provider.findNullKeySerializer(TypeFactory.unknownType(), null)
                 : (JsonSerializer<Object>) plain.getKeySerializer();

@@ -1,7 +1,5 @@
 package dev.tidewater.codecs;
 
-import java.util.AbstractSet;
-import java.util.function.Predicate;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
@@ -24,6 +22,7 @@ import com.fasterxml.jackson.databind.ser.std.EnumSetSerializer;
 import com.fasterxml.jackson.databind.type.CollectionType;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.AbstractSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -35,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a set's elements in the order of their JSON, so that equal sets give equal bytes. */
@@ -66,7 +66,11 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     private final JsonSerializer<Object> plain;
 
     @SuppressWarnings("unchecked") // It is Jackson's serializer for a collection, and is given nothing else.
-    private JsonSets(ObjectMapper mapper, Predicate<@Nullable BeanProperty> sorts, JsonSerializer<?> original, JsonSerializer<?> plain) {
+    private JsonSets(
+            ObjectMapper mapper,
+            Predicate<@Nullable BeanProperty> sorts,
+            JsonSerializer<?> original,
+            JsonSerializer<?> plain) {
         this.sorts = sorts;
         this.mapper = mapper;
         this.original = original;
@@ -78,19 +82,24 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
         return sortedIn(
                 original,
                 type -> type.isTypeOrSubTypeOf(Set.class),
-                property -> property == null || (holds(property.getType(), JsonSets::isUnordered) && !isReadInOrder(property)));
+                property -> property == null
+                        || (holds(property.getType(), JsonSets::isUnordered) && !isReadInOrder(property)));
     }
 
     /** Leaves alone only what is declared as a set that sorts itself. */
     static ObjectMapper allSortedIn(ObjectMapper original, Class<?> root) {
-        return sortedIn(original, type -> type.isTypeOrSubTypeOf(Set.class) || type.isTypeOrSuperTypeOf(AbstractSet.class), property -> {
-            JavaType declared = property == null ? original.constructType(root) : property.getType();
-            return !holds(declared, JsonSets::sortsItself)
-                    || holds(declared, type -> type.isTypeOrSubTypeOf(Set.class) && !sortsItself(type));
-        });
+        return sortedIn(
+                original,
+                type -> type.isTypeOrSubTypeOf(Set.class) || type.isTypeOrSuperTypeOf(AbstractSet.class),
+                property -> {
+                    JavaType declared = property == null ? original.constructType(root) : property.getType();
+                    return !holds(declared, JsonSets::sortsItself)
+                            || holds(declared, type -> type.isTypeOrSubTypeOf(Set.class) && !sortsItself(type));
+                });
     }
 
-    private static ObjectMapper sortedIn(ObjectMapper original, Predicate<JavaType> mayBeSet, Predicate<@Nullable BeanProperty> sorts) {
+    private static ObjectMapper sortedIn(
+            ObjectMapper original, Predicate<JavaType> mayBeSet, Predicate<@Nullable BeanProperty> sorts) {
         ObjectMapper mapper = original.copy();
         return mapper.registerModule(new SimpleModule("sorted sets")
                 .setSerializerModifier(new BeanSerializerModifier() {
@@ -110,18 +119,14 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
                         }
                         boolean isJacksons =
                                 plain instanceof CollectionSerializer || plain instanceof StringCollectionSerializer;
-                        return isJacksons && mayBeSet.test(type)
-                                ? new JsonSets(mapper, sorts, plain, plain)
-                                : plain;
+                        return isJacksons && mayBeSet.test(type) ? new JsonSets(mapper, sorts, plain, plain) : plain;
                     }
                 }));
     }
 
     /** Whether it is declared as a set whose order is neither fixed nor part of what it means. */
     static boolean isUnordered(JavaType type) {
-        return type.isTypeOrSubTypeOf(Set.class)
-                && !sortsItself(type)
-                && !type.isTypeOrSubTypeOf(LinkedHashSet.class);
+        return type.isTypeOrSubTypeOf(Set.class) && !sortsItself(type) && !type.isTypeOrSubTypeOf(LinkedHashSet.class);
     }
 
     private static boolean sortsItself(JavaType type) {
@@ -155,7 +160,8 @@ final class JsonSets extends JsonSerializer<Object> implements ContextualSeriali
     @Override
     public void serializeWithType(Object set, JsonGenerator out, SerializerProvider provider, TypeSerializer types)
             throws IOException {
-        plain.serializeWithType(set instanceof Set<?> ? new LinkedHashSet<>(sorted(set, provider)) : set, out, provider, types);
+        plain.serializeWithType(
+                set instanceof Set<?> ? new LinkedHashSet<>(sorted(set, provider)) : set, out, provider, types);
     }
 
     private static boolean holds(JavaType type, Predicate<JavaType> wanted) {

@@ -1,6 +1,5 @@
 package dev.tidewater.codecs;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.UnknownSchemaException;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * JSON or Protobuf in a schema registry's framing: a zero byte and a schema's id before each value. No registry is asked, so the ids

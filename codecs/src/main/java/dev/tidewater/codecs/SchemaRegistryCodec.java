@@ -71,7 +71,8 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
         variants.put(new Variant(declaration, List.of()), this);
     }
 
-    private SchemaRegistryCodec(SchemaRegistryCodec<T> origin, Codec<T> stored, Variant variant, @Nullable SchemaRegistryCodec<T> asGiven) {
+    private SchemaRegistryCodec(
+            SchemaRegistryCodec<T> origin, Codec<T> stored, Variant variant, @Nullable SchemaRegistryCodec<T> asGiven) {
         this.asGiven = asGiven;
         this.declaration = variant.declaration();
         this.stored = stored;

@@ -42,7 +42,8 @@ class JsonCanonicalKeysTest {
 
     record Linked(LinkedHashSet<String> tags) {}
 
-    record ReadInOrder(@JsonDeserialize(as = LinkedHashSet.class) Set<String> tags) {}
+    record ReadInOrder(
+            @JsonDeserialize(as = LinkedHashSet.class) Set<String> tags) {}
 
     record Loose(Collection<String> tags) {}
 
@@ -80,7 +81,8 @@ class JsonCanonicalKeysTest {
         assertOneKey(JsonCodec.of(JsonNode.class), JsonCanonicalKeysTest::tree, "{'a':1,'b':1,'c':1}");
         assertOneKey(
                 JsonCodec.of(Tree.class),
-                names -> new Tree("t", JsonNodeFactory.instance.arrayNode().add(2).add(tree(names))),
+                names -> new Tree(
+                        "t", JsonNodeFactory.instance.arrayNode().add(2).add(tree(names))),
                 "{'name':'t','tree':[2,{'a':1,'b':1,'c':1}]}");
         assertOneKey(JsonCodec.of(Anything.class), names -> new Anything(tree(names)), "{'value':{'a':1,'b':1,'c':1}}");
     }
@@ -128,7 +130,8 @@ class JsonCanonicalKeysTest {
 
     @Test
     void soIsOneWhoseKeysCannotBeCompared() {
-        Codec<ByPlace> keys = JsonCodec.of(ByPlace.class, new ObjectMapper()).forKeys().canonical();
+        Codec<ByPlace> keys =
+                JsonCodec.of(ByPlace.class, new ObjectMapper()).forKeys().canonical();
 
         assertThat(keys.encodeOutput(new ByPlace(mapOf(List.of("a", "b"), Place::new))))
                 .isEqualTo(keys.encodeOutput(new ByPlace(mapOf(List.of("b", "a"), Place::new))));
@@ -176,7 +179,10 @@ class JsonCanonicalKeysTest {
     void olderJobsValuesAndThoseWhoAskKeepTheGivenOrder() {
         JsonCodec<JsonNode> codec = JsonCodec.of(JsonNode.class);
 
-        assertThat(List.of(codec.forKeys(), codec.canonical(), codec.withUnsortedSets().forKeys().canonical()))
+        assertThat(List.of(
+                        codec.forKeys(),
+                        codec.canonical(),
+                        codec.withUnsortedSets().forKeys().canonical()))
                 .map(each -> text(each.encode(tree(List.of("b", "a")))))
                 .containsOnly("{'b':1,'a':1}");
         assertThat(codec.forKeys().canonical().keyFormat()).isEqualTo("json");
@@ -190,7 +196,8 @@ class JsonCanonicalKeysTest {
             bottom = bottom.addArray();
         }
 
-        assertThatThrownBy(() -> JsonCodec.of(JsonNode.class).forKeys().canonical().encode(top))
+        assertThatThrownBy(
+                        () -> JsonCodec.of(JsonNode.class).forKeys().canonical().encode(top))
                 .isInstanceOf(BadRecordException.class);
     }
 
@@ -198,8 +205,8 @@ class JsonCanonicalKeysTest {
     void theCodecsAroundItPassTheCallOn() {
         JsonCodec<JsonNode> json = JsonCodec.of(JsonNode.class);
         Codec<JsonNode> framed = RegistryCodec.json(json, 4);
-        Codec<JsonNode> registered =
-                Output.upserts("out", json.in(new MemorySchemaRegistry(), "{}"), json).keyCodec();
+        Codec<JsonNode> registered = Output.upserts("out", json.in(new MemorySchemaRegistry(), "{}"), json)
+                .keyCodec();
         Codec<JsonNode> canonical = registered.canonical();
         ((RemoteSchemaCodec<JsonNode>) registered).requireOutputSchema();
 

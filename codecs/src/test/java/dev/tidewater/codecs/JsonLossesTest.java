@@ -195,7 +195,8 @@ class JsonLossesTest {
         assertRefused(Peaks.class, new Peaks(new TreeSet<>(Comparator.reverseOrder())), "its comparator");
         assertThat(JsonCodec.of(Recent.class).forKeys().encode(new Recent(backwards)))
                 .as("equal keys are one, in any order")
-                .isEqualTo(JsonCodec.of(Recent.class).encode(new Recent(new LinkedHashMap<>(new TreeMap<>(backwards)))));
+                .isEqualTo(
+                        JsonCodec.of(Recent.class).encode(new Recent(new LinkedHashMap<>(new TreeMap<>(backwards)))));
         assertRefused(Map.class, Map.of(7L, 1), "as another type");
         assertRefused(Set.class, Set.of(7L), "of another class");
         assertRefused(Account.class, usedUp, ".freeUnits is null");

@@ -1,7 +1,5 @@
 package dev.tidewater.node;
 
-import dev.tidewater.engine.keyspace.Keys;
-import dev.tidewater.api.Partitioner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.codecs.JsonCodec;
+import dev.tidewater.engine.keyspace.Keys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -101,7 +101,8 @@ class KeySpellingsIT {
             Path export = exportOf(first);
             String fields = "\"key_layouts\":{\"meters\":\"rekeyed\"},\"sort_keys\":true,";
             Files.writeString(export, Files.readString(export).replace("\"writers\"", fields + "\"writers\""));
-            importing(export, "--id=again", "--partitions=2", "--start=exported").succeeds();
+            importing(export, "--id=again", "--partitions=2", "--start=exported")
+                    .succeeds();
             upAgain(second, kafka, "--partitions=2");
             // The first is late in its partition, and the second is not in its own.
             sendAt(kafka, ahead, 220);
@@ -114,7 +115,8 @@ class KeySpellingsIT {
             assertThat(await().atMost(Run.PATIENCE).until(() -> kafka.read("again-late"), all -> !all.isEmpty()))
                     .map(record -> new String(record.value(), UTF_8))
                     .containsExactly("220");
-            assertThat(second.run("get", "--state=count.windows-100", ahead).succeeds()).contains("900");
+            assertThat(second.run("get", "--state=count.windows-100", ahead).succeeds())
+                    .contains("900");
         }
     }
 
@@ -140,7 +142,8 @@ class KeySpellingsIT {
     private static void sendAt(StockKafka kafka, String key, long... times) throws Exception {
         try (KafkaProducer<byte[], byte[]> producer = kafka.producer()) {
             for (long time : times) {
-                producer.send(new ProducerRecord<>("meters", key.getBytes(UTF_8), ("" + time).getBytes(UTF_8))).get();
+                producer.send(new ProducerRecord<>("meters", key.getBytes(UTF_8), ("" + time).getBytes(UTF_8)))
+                        .get();
             }
         }
     }
@@ -181,12 +184,7 @@ class KeySpellingsIT {
             Path export = exportOf(first);
             Files.writeString(
                     export, Files.readString(export).replace("\"meters\":\"rekeyed\"", "\"meters\":\"checked\""));
-            importing(
-                            export,
-                            "--id=again",
-                            "--partitions=1",
-                            "--start=exported",
-                            "--param=timers=yes")
+            importing(export, "--id=again", "--partitions=1", "--start=exported", "--param=timers=yes")
                     .succeeds();
             upAgain(second, kafka, "--partitions=1", "--param=timers=yes");
             send(kafka, OWN);

@@ -1,6 +1,5 @@
 package dev.tidewater.node;
 
-import dev.tidewater.api.flow.Aggregate;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
@@ -9,6 +8,7 @@ import dev.tidewater.api.JobProvider;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Parameters;
+import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.codecs.JsonCodec;
@@ -26,7 +26,8 @@ public final class MeterWindows implements JobProvider {
         String out = parameters.text("out", "out");
         Pipeline pipeline = new Pipeline();
         pipeline.from(Job.reading("meters", JsonCodec.of(JsonNode.class), Codecs.STRING)
-                        .eventTime(EventTime.<String>of(Long::parseLong, Duration.ZERO).lateTo(out + "-late")))
+                        .eventTime(EventTime.<String>of(Long::parseLong, Duration.ZERO)
+                                .lateTo(out + "-late")))
                 .byKey()
                 .window(Windows.tumbling(Duration.ofMillis(100)))
                 .aggregate("count", Aggregate.count())

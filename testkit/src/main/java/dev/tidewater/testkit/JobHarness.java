@@ -1,6 +1,5 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Counter;
 import dev.tidewater.api.Gauge;
@@ -14,6 +13,7 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;

@@ -1,30 +1,30 @@
 package dev.tidewater.testkit;
 
-import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.Objects;
-import dev.tidewater.api.spi.StoredState;
-import dev.tidewater.api.Ttl;
-import dev.tidewater.api.BroadcastTable;
-import dev.tidewater.api.MapSpec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.Ttl;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.OneSchemaKeys;
 import dev.tidewater.codecs.RegistryCodec;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class KeySpellingsTest {
@@ -69,8 +69,7 @@ class KeySpellingsTest {
 
     @Test
     void soDoesOneThatIsReadAsATree() {
-        List<Long> totals = totalsOf(
-                JsonCodec.of(JsonNode.class), JSON.encode(METER), Codecs.STRING.encode(BACKWARDS));
+        List<Long> totals = totalsOf(JsonCodec.of(JsonNode.class), JSON.encode(METER), Codecs.STRING.encode(BACKWARDS));
 
         assertThat(totals).containsExactly(10L, 20L);
     }
@@ -85,8 +84,9 @@ class KeySpellingsTest {
                 .readingBroadcast(steps)
                 .writing(out)
                 .process((_, tree, context) -> {
-                    long count = Objects.requireNonNullElse(context.state(counts).get(tree), 0L)
-                            + context.rows(steps).get(tree).orElse(0L);
+                    long count =
+                            Objects.requireNonNullElse(context.state(counts).get(tree), 0L)
+                                    + context.rows(steps).get(tree).orElse(0L);
                     context.state(counts).put(tree, count);
                     context.emit(out, tree, count);
                 }));
@@ -121,7 +121,8 @@ class KeySpellingsTest {
         Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .expiring(seen, Ttl.inProcessingTime(Duration.ofSeconds(1)))
                 .process((_, _, context) -> context.state(seen).put(new LinkedHashSet<>(List.of("b", "a")), 1L));
-        MapSpec<?, ?> cells = (MapSpec<?, ?>) StoredState.of(job.stages().getFirst()).get("seen");
+        MapSpec<?, ?> cells =
+                (MapSpec<?, ?>) StoredState.of(job.stages().getFirst()).get("seen");
         JobHarness harness = JobHarness.start(() -> job);
 
         harness.input("in", Codecs.STRING, Codecs.STRING).send("ann", "");

@@ -98,7 +98,7 @@ final class Creation {
                         : 0,
                 Optional.of(new JobTopology.Graph(orders.graphVersion(), 0))
                         .filter(graph -> graph.version() > 1 && featureLevel >= Feature.GRAPH_CHANGES.level()),
- featureLevel >= Feature.CANONICAL_KEYS.level());
+                featureLevel >= Feature.CANONICAL_KEYS.level());
     }
 
     private static void create(

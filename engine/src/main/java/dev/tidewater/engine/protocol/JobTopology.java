@@ -1,7 +1,7 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
@@ -59,8 +59,17 @@ public record JobTopology(
             int featureLevel,
             long createdMillis,
             Optional<Graph> graph,
- boolean hasCanonicalKeys) {
-        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, hasCanonicalKeys, idsOf(inputs, graph));
+            boolean hasCanonicalKeys) {
+        this(
+                instance,
+                inputs,
+                outputs,
+                producerTag,
+                featureLevel,
+                createdMillis,
+                graph,
+                hasCanonicalKeys,
+                idsOf(inputs, graph));
     }
 
     public JobTopology(
@@ -217,7 +226,8 @@ public record JobTopology(
                 producerTag,
                 featureLevel,
                 createdMillis,
-                graph, hasCanonicalKeys);
+                graph,
+                hasCanonicalKeys);
     }
 
     public JobTopology withChanged(Topic output) {
@@ -230,7 +240,8 @@ public record JobTopology(
                 producerTag,
                 featureLevel,
                 createdMillis,
-                graph, hasCanonicalKeys);
+                graph,
+                hasCanonicalKeys);
     }
 
     public JobTopology atFeatureLevel(int level) {
@@ -243,7 +254,8 @@ public record JobTopology(
 
     /** For a job that is yet to be created. */
     public JobTopology withCanonicalKeys(boolean areCanonical) {
-        return new JobTopology(instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, areCanonical);
+        return new JobTopology(
+                instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, areCanonical);
     }
 
     /** Whether every node of the job understands a feature, so that this one may use it. Once true, it stays true. */
@@ -264,7 +276,14 @@ public record JobTopology(
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, inputs.get(stage).with(state));
         return new JobTopology(
-                instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis, graph, hasCanonicalKeys);
+                instance,
+                List.copyOf(changed),
+                outputs,
+                producerTag,
+                featureLevel,
+                createdMillis,
+                graph,
+                hasCanonicalKeys);
     }
 
     /** For a job that is yet to be created, since it gives later stages other ids. */
@@ -273,7 +292,14 @@ public record JobTopology(
         List<Input> changed = new ArrayList<>(inputs);
         changed.set(stage, new Input(input.stage(), input.topic(), homes, input.timers(), input.state()));
         return new JobTopology(
-                instance, List.copyOf(changed), outputs, producerTag, featureLevel, createdMillis, graph, hasCanonicalKeys);
+                instance,
+                List.copyOf(changed),
+                outputs,
+                producerTag,
+                featureLevel,
+                createdMillis,
+                graph,
+                hasCanonicalKeys);
     }
 
     /** The id that the job publishes under, given one that Kafka has allotted. */

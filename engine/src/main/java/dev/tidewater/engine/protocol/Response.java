@@ -65,7 +65,7 @@ public sealed interface Response {
             @Field(3) int partitions,
             @Field(4) List<Grant.Source> owners,
             @Field(350) Optional<AllOwners> all,
- @Field(value = 1095, optional = true) boolean hasCanonicalKeys)
+            @Field(value = 1095, optional = true) boolean hasCanonicalKeys)
             implements Response {}
 
     /** The owners of all a stage's ranges, as of a plan. */

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Context;
@@ -18,6 +17,7 @@ import dev.tidewater.api.Timers;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Settings;
@@ -79,7 +79,8 @@ final class DryCall implements Context {
     @Override
     public <K, V> void emit(Output<K, V> output, K key, V value) {
         if (output.hasEventTime()) {
-            count(WholeRecords.encode(output, key, value, timestampMillis, ANY_SPELLING).bytes());
+            count(WholeRecords.encode(output, key, value, timestampMillis, ANY_SPELLING)
+                    .bytes());
             return;
         }
         // A codec may refuse either.

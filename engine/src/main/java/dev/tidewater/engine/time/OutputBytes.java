@@ -1,8 +1,8 @@
 package dev.tidewater.engine.time;
 
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.spi.KeySpelling;
 import java.util.Objects;
 
 /** Encodes what a call emits. The job itself must be able to read what goes to another stage, but not what it publishes. */

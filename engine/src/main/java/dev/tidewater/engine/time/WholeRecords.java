@@ -1,12 +1,12 @@
 package dev.tidewater.engine.time;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Header;
 import dev.tidewater.api.InputRecord;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.OutputRecords;
@@ -56,7 +56,8 @@ public final class WholeRecords {
         return entry(output, key, OutputBytes.ofValue(output, value), List.of(), eventMillis, spelling);
     }
 
-    public static <K, V> Entry encode(Output<K, V> output, OutputRecord<K, V> record, long eventMillis, KeySpelling spelling) {
+    public static <K, V> Entry encode(
+            Output<K, V> output, OutputRecord<K, V> record, long eventMillis, KeySpelling spelling) {
         if (output.isInternal()) {
             throw new IllegalArgumentException("'" + output.topic() + "' lies between stages, so it takes no headers"
                     + " or tombstones; emit a key and a value that holds what the next stage needs");
@@ -67,7 +68,12 @@ public final class WholeRecords {
     }
 
     private static <K> Entry entry(
-            Output<K, ?> output, K key, byte @Nullable [] value, List<Header> given, long eventMillis, KeySpelling spelling) {
+            Output<K, ?> output,
+            K key,
+            byte @Nullable [] value,
+            List<Header> given,
+            long eventMillis,
+            KeySpelling spelling) {
         List<Header> headers = new ArrayList<>(given.size() + 1);
         for (Header header : given) {
             if (!header.name().startsWith(OutputRecord.RESERVED_PREFIX)) {

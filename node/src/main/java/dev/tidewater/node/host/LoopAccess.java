@@ -1,7 +1,7 @@
 package dev.tidewater.node.host;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;

@@ -87,7 +87,8 @@ final class JobRoutes {
         // journal/decisions/reads.md.
         boolean allowStale = request.isSet("stale");
         return unlessFailed(
-job.keyOf(key, request.isSet("typed")), bytes -> unlessFailed(job.read(bytes, allowStale, request.room()), JobRoutes::view));
+                job.keyOf(key, request.isSet("typed")),
+                bytes -> unlessFailed(job.read(bytes, allowStale, request.room()), JobRoutes::view));
     }
 
     private static Response view(ReadAnswer answer) {

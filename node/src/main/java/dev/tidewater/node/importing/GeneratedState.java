@@ -1,6 +1,5 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyWriter;
@@ -10,6 +9,7 @@ import dev.tidewater.api.StateGenerator;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.Arrays;
 import java.util.HashMap;

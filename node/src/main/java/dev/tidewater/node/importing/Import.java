@@ -1,9 +1,9 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Slice;
@@ -298,7 +298,8 @@ public final class Import {
                 FeatureLevels.OF_THIS_BUILD.max(),
                 Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())),
                 0,
-                source.skipsIn(inputs, name -> start.goesOn(stage(name).stage())), source.keySpelling() == KeySpelling.CANONICAL);
+                source.skipsIn(inputs, name -> start.goesOn(stage(name).stage())),
+                source.keySpelling() == KeySpelling.CANONICAL);
     }
 
     private void requireSoundGraph(Source source, StartPositions start) {

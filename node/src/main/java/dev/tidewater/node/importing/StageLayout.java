@@ -1,6 +1,5 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -12,6 +11,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.spi.StoredState;

@@ -1,11 +1,11 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.spi.KeySpelling;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.Stamped;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.Keys;

@@ -1,6 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.spi.KeySpelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,6 +11,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -306,7 +306,9 @@ public final class ExportFiles implements Import.Source {
                     exported = true;
                 }
                 StageLayout stage = into.stage(line.text("stage"));
-                byte[] key = stage.asStored(keyOf(line, "key", spelling -> spelling.keysOf(stage.stage())), announcedSpelling.orElse(KeySpelling.CANONICAL));
+                byte[] key = stage.asStored(
+                        keyOf(line, "key", spelling -> spelling.keysOf(stage.stage())),
+                        announcedSpelling.orElse(KeySpelling.CANONICAL));
                 requireKeyBytes(stage.stage().name(), line, key);
                 int partition = stage.partitionOf(key);
                 if (into.takes(stage, partition, key)) {
@@ -335,7 +337,8 @@ public final class ExportFiles implements Import.Source {
         List<JobSchema> own = writersIn(line);
         writers.put(origin, own);
         if (ExportedKeys.asksToSort(line) && !sortsKeys) {
-            throw new IllegalArgumentException("a line with \"sort_keys\" must be the first of the first file, which must not be a pipe");
+            throw new IllegalArgumentException(
+                    "a line with \"sort_keys\" must be the first of the first file, which must not be a pipe");
         }
         exportedSpellings.add(ExportedKeys.spellingIn(line));
         KeyLayouts layouts = ExportedKeys.read(line, own);
@@ -399,7 +402,9 @@ public final class ExportFiles implements Import.Source {
                             + ". If the job keeps that state without declaring it, give --undeclared-state " + name);
         }
         if (sortsKeys && isRaw && isEntry && !isAbandoned) {
-            throw new IllegalArgumentException("the keys of '" + name + "' cannot be sorted while they are only bytes. List that state in keeping(...), and export the savepoint again with that code");
+            throw new IllegalArgumentException(
+                    "the keys of '" + name
+                            + "' cannot be sorted while they are only bytes. List that state in keeping(...), and export the savepoint again with that code");
         }
         if (!isRaw && isEntry == state.spec() instanceof ValueSpec<?>) {
             throw new IllegalArgumentException("the state '" + name + "' is " + state.kind() + ", so its type is "

@@ -1,15 +1,15 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.Codec;
-import java.util.Arrays;
-import dev.tidewater.api.spi.KeySpelling;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.Codec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.KeyLayouts;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -69,7 +69,9 @@ final class ExportedKeys {
     static <K> byte[] sorted(Codec<K> asGiven, byte[] key) {
         try {
             K value = asGiven.decode(key, 0, key.length);
-            return Arrays.equals(key, asGiven.encode(value)) ? asGiven.canonical().encode(value) : key;
+            return Arrays.equals(key, asGiven.encode(value))
+                    ? asGiven.canonical().encode(value)
+                    : key;
         } catch (RuntimeException e) {
             throw new IllegalArgumentException("its key cannot be sorted: " + e.getMessage(), e);
         }

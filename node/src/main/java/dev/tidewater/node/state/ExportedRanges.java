@@ -1,6 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.node.importing.Import;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -16,6 +15,7 @@ import dev.tidewater.engine.storage.checkpoint.SlicePosition;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.node.importing.Import;
 import dev.tidewater.node.importing.StageLayout;
 import dev.tidewater.node.importing.StartPositions;
 import dev.tidewater.node.problem.ProblemException;
@@ -172,7 +172,8 @@ final class ExportedRanges implements StartPositions {
         InputPast past = rewoundStages.contains(input.stage())
                 ? input.past().withoutBegun().withAcceptedGaps(Optional.empty())
                 : input.past();
-        return input.withPast(past).withVerdicts(rulings.verdictsOf(earlierReaders.getOrDefault(input.stage(), input.stage())));
+        return input.withPast(past)
+                .withVerdicts(rulings.verdictsOf(earlierReaders.getOrDefault(input.stage(), input.stage())));
     }
 
     @Override
@@ -180,7 +181,8 @@ final class ExportedRanges implements StartPositions {
         List<StateNote> notes = movedNotes.getOrDefault(stage.stage().name(), List.of());
         if (isNewlyRekeyed(stage.stage())) {
             // Behind an internal topic, the watermark is the lowest of all that send to it.
-            long watermark = lowestWatermarks.getOrDefault(KeyLayout.frontOf(stage.stage().name()), WatermarkRule.NONE);
+            long watermark = lowestWatermarks.getOrDefault(
+                    KeyLayout.frontOf(stage.stage().name()), WatermarkRule.NONE);
             return List.of(Checkpoint.empty(new Epoch(0), Range.whole(stage.idOf(partition)), 0)
                     .advancedTo(0, watermark)
                     .noting(notes));

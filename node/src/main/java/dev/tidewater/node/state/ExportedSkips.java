@@ -1,7 +1,7 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.spi.KeyLayout;
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import java.io.IOException;
@@ -87,7 +87,9 @@ final class ExportedSkips {
     List<Savepoint.Skip> in(List<Savepoint.Input> inputs, Predicate<String> goesOn) {
         return skips.values().stream()
                 .flatMap(List::stream)
-                .flatMap(placed -> inputs.stream().filter(input -> placed.isOf(input, goesOn)).map(placed::in))
+                .flatMap(placed -> inputs.stream()
+                        .filter(input -> placed.isOf(input, goesOn))
+                        .map(placed::in))
                 .toList();
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.spi.KeySpelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -10,6 +9,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.storage.schema.ReadersBytes;
 import java.io.ByteArrayOutputStream;
@@ -55,7 +55,9 @@ final class KeyText {
 
     /** Runs no codec of the job's own, which could take what a reader types for a huge length and end this node. */
     static byte[] toKeyOfView(Stage<?, ?> stage, byte[] typed, KeySpelling spelling) {
-        return PARSERS.containsKey(stage.keyCodec()) ? toBytes(stage.keyCodec(), typed) : respelt(stage, typed, spelling);
+        return PARSERS.containsKey(stage.keyCodec())
+                ? toBytes(stage.keyCodec(), typed)
+                : respelt(stage, typed, spelling);
     }
 
     /** A stage that knows a key in one spelling can be asked in any, as far as its codec is safe to run. */

@@ -1,6 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.spi.KeySpelling;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -9,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.Stamped;
 import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.port.JobFailure;

@@ -1,7 +1,5 @@
 package dev.tidewater.node.state;
 
-import java.util.function.Function;
-import dev.tidewater.api.spi.KeySpelling;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
@@ -10,6 +8,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Result;
@@ -29,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Reads a named state, or a stage's view, for some keys. Each key is read as it would be alone. */
@@ -64,7 +64,8 @@ public final class StateRoutes {
      *
      * @param isTyped whether a number is given in decimal
      */
-    public static Result<byte[]> keyOfView(Job job, byte[] given, boolean isTyped, Function<String, Result<KeySpelling>> spellings) {
+    public static Result<byte[]> keyOfView(
+            Job job, byte[] given, boolean isTyped, Function<String, Result<KeySpelling>> spellings) {
         if (job.stages().stream().allMatch(stage -> stage.view() == null)) {
             throw new IllegalArgumentException(
                     "this job has no view; read a state by its name, with 'get --state NAME' or /v1/state");
@@ -74,14 +75,18 @@ public final class StateRoutes {
             KeyText.requireRawKey(stage, given);
         }
         return spellingFor(stage, Optional.empty(), spellings)
-                .map(spelling -> isTyped ? KeyText.toKeyOfView(stage, given, spelling) : KeyText.respelt(stage, given, spelling));
+                .map(spelling -> isTyped
+                        ? KeyText.toKeyOfView(stage, given, spelling)
+                        : KeyText.respelt(stage, given, spelling));
     }
 
     /** Only a read that could depend on it asks. */
     private static Result<KeySpelling> spellingFor(
             Stage<?, ?> stage, Optional<NamedState> state, Function<String, Result<KeySpelling>> spellings) {
         boolean matters = KeySpelling.mattersTo(stage.keyCodec())
-                || state.map(NamedState::subKeyCodec).filter(KeySpelling::mattersTo).isPresent();
+                || state.map(NamedState::subKeyCodec)
+                        .filter(KeySpelling::mattersTo)
+                        .isPresent();
         return matters ? spellings.apply(stage.name()) : Result.ok(KeySpelling.AS_GIVEN);
     }
 

@@ -161,7 +161,8 @@ class ExportedManifestTest {
                 0,
                 List.of(
                         new Savepoint.Skip("in", 1, 32, true, false, Optional.empty()),
-                        new Savepoint.Skip("in", 0, -1, false, true, Optional.of("0123"))), true);
+                        new Savepoint.Skip("in", 0, -1, false, true, Optional.of("0123"))),
+                true);
     }
 
     private static Savepoint.Input input() {

@@ -1,12 +1,10 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.api.flow.KeyedFlow;
-import dev.tidewater.api.MapSpec;
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.Timestamp;
 import dev.tidewater.adapters.disk.LocalDisk;
 import dev.tidewater.adapters.snapshots.OpenStore;
@@ -15,10 +13,12 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.codecs.JsonCodec;
@@ -680,14 +680,20 @@ class ImportedFieldsTest {
         String toSort = older.replace("\"writers\"", "\"sort_keys\":true,\"writers\"");
         String bytes = Base64.getEncoder().encodeToString(tree.getBytes(UTF_8));
         Savepoint mended = writeFromTheStart(job, toSort.replace("\"at\":", "\"at_bytes\":\"" + bytes + "\",\"at\":"));
-        String raw = cell.replace("seen", "other").replace("\"at\":" + tree, "\"at\":{\"base64\":\"" + bytes + "\"}").replace("\"value\":1", "\"value\":{\"base64\":\"AA==\"}");
+        String raw = cell.replace("seen", "other")
+                .replace("\"at\":" + tree, "\"at\":{\"base64\":\"" + bytes + "\"}")
+                .replace("\"value\":1", "\"value\":{\"base64\":\"AA==\"}");
 
-        assertThat(List.of(fresh, kept, mended)).map(Savepoint::hasCanonicalKeys).containsExactly(true, false, true);
+        assertThat(List.of(fresh, kept, mended))
+                .map(Savepoint::hasCanonicalKeys)
+                .containsExactly(true, false, true);
         assertThat(export(kept, withTrees())).contains("\"key\":" + tree, "\"at\":" + tree);
         assertThat(List.of(sorted, export(mended, withTrees())))
                 .allSatisfy(lines -> assertThat(lines).contains("\"a\":2").doesNotContain(tree, "_bytes"));
-        assertThatThrownBy(() -> writeFromTheStart(job, "\n" + older)).hasMessageContaining("the first of the first file");
-        assertThatThrownBy(() -> write(job, toSort + raw, Set.of("other"), ExportFiles::positions)).hasMessageContaining("cannot be sorted");
+        assertThatThrownBy(() -> writeFromTheStart(job, "\n" + older))
+                .hasMessageContaining("the first of the first file");
+        assertThatThrownBy(() -> write(job, toSort + raw, Set.of("other"), ExportFiles::positions))
+                .hasMessageContaining("cannot be sorted");
     }
 
     private static Job withTrees() {
@@ -700,9 +706,9 @@ class ImportedFieldsTest {
     private static Job joiningTrees() {
         Codec<JsonNode> trees = JsonCodec.of(JsonNode.class);
         Pipeline pipeline = new Pipeline();
-        Function<String, KeyedFlow<JsonNode, String>> latest = topic -> pipeline.from(
-                        Job.reading(topic, trees, Codecs.STRING)
-                                .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late")))
+        Function<String, KeyedFlow<JsonNode, String>> latest = topic -> pipeline.from(Job.reading(
+                                topic, trees, Codecs.STRING)
+                        .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late")))
                 .byKey(Codecs.STRING)
                 .reduce("latest-" + topic, (_, next) -> next)
                 .byKey(Codecs.STRING);

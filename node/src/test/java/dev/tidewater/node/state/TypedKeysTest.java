@@ -1,7 +1,5 @@
 package dev.tidewater.node.state;
 
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.api.spi.KeySpelling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +8,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.spi.KeySpelling;
+import dev.tidewater.engine.port.Result;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ class TypedKeysTest {
         });
 
         assertThat(keyOfView(job, bytes("abcd"), true)).isEqualTo(bytes("abcd"));
-        assertThat(KeyText.toKey(job.stages().getFirst(), bytes("abcd"), KeySpelling.CANONICAL)).isEqualTo(bytes("abcd"));
+        assertThat(KeyText.toKey(job.stages().getFirst(), bytes("abcd"), KeySpelling.CANONICAL))
+                .isEqualTo(bytes("abcd"));
         assertThat(KeyText.toBound(job.stages().getFirst().keyCodec(), bytes("abcd")))
                 .isEqualTo(bytes("abcd"));
     }
@@ -63,7 +64,8 @@ class TypedKeysTest {
     void aProducersKeyIsLookedUpAsItWasWritten() {
         byte[] key = bytes("{\"id\": 2}");
 
-        assertThat(KeyText.toKey(keyedBy(LENIENT).stages().getFirst(), key, KeySpelling.CANONICAL)).isEqualTo(key);
+        assertThat(KeyText.toKey(keyedBy(LENIENT).stages().getFirst(), key, KeySpelling.CANONICAL))
+                .isEqualTo(key);
     }
 
     @Test
@@ -94,6 +96,7 @@ class TypedKeysTest {
     }
 
     private static byte[] keyOfView(Job job, byte[] given, boolean isTyped) {
-        return ((Result.Ok<byte[]>) StateRoutes.keyOfView(job, given, isTyped, _ -> Result.ok(KeySpelling.CANONICAL))).value();
+        return ((Result.Ok<byte[]>) StateRoutes.keyOfView(job, given, isTyped, _ -> Result.ok(KeySpelling.CANONICAL)))
+                .value();
     }
 }

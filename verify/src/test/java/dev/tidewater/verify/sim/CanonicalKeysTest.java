@@ -1,9 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import java.util.LinkedHashSet;
-import java.util.TreeSet;
-import java.util.Map;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
@@ -11,7 +7,6 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
-import java.io.IOException;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.starts.InputStarts;
@@ -21,9 +16,14 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,7 +70,8 @@ class CanonicalKeysTest extends StagedSavepoints {
     @ValueSource(ints = {2, 3})
     void throughAChangeOfTheGraph(int level) {
         startAt(level);
-        Job next = counting().then(Job.reading("more", Codecs.STRING, Codecs.STRING).process((_, _, _) -> {}));
+        Job next = counting()
+                .then(Job.reading("more", Codecs.STRING, Codecs.STRING).process((_, _, _) -> {}));
         cluster.kafka().grow("more", 1);
 
         Orders orders = new Orders("next", 2, List.of(), InputStarts.NONE);

@@ -57,7 +57,8 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
                 producerTagAfter(old),
                 old.featureLevel(),
                 old.createdMillis(),
-                Optional.of(new JobTopology.Graph(version, droppedIds)), old.hasCanonicalKeys());
+                Optional.of(new JobTopology.Graph(version, droppedIds)),
+                old.hasCanonicalKeys());
         return new ControlEvent.GraphChanged(layout, starts, state.provenance().carriedOverTo(schema));
     }
 

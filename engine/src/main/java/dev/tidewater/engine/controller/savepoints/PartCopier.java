@@ -196,7 +196,7 @@ final class PartCopier {
                 state.provenance().codecs(),
                 saving.sequence(),
                 SavedSkips.in(state, saving.parts()),
- state.layout().hasCanonicalKeys());
+                state.layout().hasCanonicalKeys());
         Optional<String> gap = manifest.gap();
         if (gap.isPresent()) {
             onDone.accept(gap.map(why -> why + ". Take another"));

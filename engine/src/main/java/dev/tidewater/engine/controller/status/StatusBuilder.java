@@ -143,7 +143,13 @@ public final class StatusBuilder {
                                 .mapToObj(index -> ownersOf(state.layout().partitionOf(stage, index)))
                                 .flatMap(List::stream)
                                 .toList()));
-        return new Response.Owners(state.layout().instance(), partitioner.name(), partitions, ownersOf(partition), all, state.layout().hasCanonicalKeys());
+        return new Response.Owners(
+                state.layout().instance(),
+                partitioner.name(),
+                partitions,
+                ownersOf(partition),
+                all,
+                state.layout().hasCanonicalKeys());
     }
 
     private List<Grant.Source> ownersOf(int partition) {

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.protocol.client;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Loop;
@@ -132,9 +132,8 @@ public final class Client {
     public void keySpelling(String stage, Consumer<Result<KeySpelling>> then) {
         persist(
                 attempt -> {
-                    Consumer<String> answer = why -> attempt.accept(knownSpelling()
-                            .map(Result::ok)
-                            .orElse(Result.failed(Result.Fault.UNAVAILABLE, why)));
+                    Consumer<String> answer = why -> attempt.accept(
+                            knownSpelling().map(Result::ok).orElse(Result.failed(Result.Fault.UNAVAILABLE, why)));
                     if (knownSpelling().isPresent()) {
                         answer.accept("");
                     } else {

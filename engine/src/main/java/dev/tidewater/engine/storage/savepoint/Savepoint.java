@@ -58,7 +58,7 @@ public record Savepoint(
         @Field(240) Optional<CodecHistory> codecs,
         @Field(value = 340, optional = true) long sequence,
         @Field(410) List<Skip> skips,
- @Field(value = 1095, optional = true) boolean hasCanonicalKeys) {
+        @Field(value = 1095, optional = true) boolean hasCanonicalKeys) {
     public static final WireFormat<Savepoint> FORMAT =
             WireFormat.leveled(Savepoint.class, 2, Map.of(ManifestV1.VERSION, ManifestV1::upgrade));
 
@@ -84,7 +84,8 @@ public record Savepoint(
                 FeatureLevels.OF_THIS_BUILD.max(),
                 Optional.empty(),
                 0,
-                List.of(), false);
+                List.of(),
+                false);
     }
 
     /** Of a job about whose results nothing is known. */
@@ -297,7 +298,8 @@ public record Savepoint(
                 featureLevel,
                 codecs,
                 sequence,
-                skips, hasCanonicalKeys);
+                skips,
+                hasCanonicalKeys);
     }
 
     public Savepoint withTimeless(List<Timeless> records) {
@@ -314,6 +316,7 @@ public record Savepoint(
                 featureLevel,
                 codecs,
                 sequence,
-                skips, hasCanonicalKeys);
+                skips,
+                hasCanonicalKeys);
     }
 }

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.storage.schema;
 
-import java.util.stream.Stream;
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
@@ -9,6 +7,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tries one stage's codecs on stored cells. It finds what a schema cannot: a format that changed under the same name. */
 public final class CellTrial {
@@ -157,7 +157,9 @@ public final class CellTrial {
 
     private static <K> void requireSameKey(Codec<K> codec, byte[] stored, String otherwise) {
         K key = codec.decode(stored, 0, stored.length);
-        if (Stream.of(KeySpelling.values()).noneMatch(spelling -> Arrays.equals(stored, spelling.applyTo(codec).encode(key)))) {
+        if (Stream.of(KeySpelling.values())
+                .noneMatch(spelling ->
+                        Arrays.equals(stored, spelling.applyTo(codec).encode(key)))) {
             throw new IllegalStateException(otherwise);
         }
     }

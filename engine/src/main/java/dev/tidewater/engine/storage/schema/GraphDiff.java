@@ -147,7 +147,9 @@ public final class GraphDiff {
     public static Optional<String> obstacleToImport(Job job, Exported exported) {
         List<String> imported = exported.stages();
         JobSchema own = JobSchema.of(job, List.of());
-        List<JobSchema> writers = exported.writers().stream().map(writer -> KeyLayouts.relaidAs(own, writer)).toList();
+        List<JobSchema> writers = exported.writers().stream()
+                .map(writer -> KeyLayouts.relaidAs(own, writer))
+                .toList();
         List<StageSchema> kept = own.stages().stream()
                 .filter(stage -> imported.contains(stage.name()))
                 .map(stage -> writers.reversed().stream()

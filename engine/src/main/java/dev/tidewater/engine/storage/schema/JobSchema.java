@@ -78,7 +78,8 @@ public record JobSchema(
         }
 
         StageSchema withStates(List<StateSchema> others) {
-            return new StageSchema(name, wiring, keyFormat, records, others, keyFields, sides, checksKeys, hasImportedKeys);
+            return new StageSchema(
+                    name, wiring, keyFormat, records, others, keyFields, sides, checksKeys, hasImportedKeys);
         }
 
         /** As an import writes it. */

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.storage.schema;
 
-import java.util.ArrayList;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeyUse;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +78,8 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
             Optional<JobSchema.StageSchema> oldFront = writer.stageNamed(KeyLayout.frontOf(was.name()));
             Optional<JobSchema.StageSchema> newFront = importing.stageNamed(KeyLayout.frontOf(was.name()));
             boolean gainsFront = newFront.isPresent() && was.records().isEmpty();
-            boolean losesFront = oldFront.isPresent() && now.filter(it -> it.records().isEmpty()).isPresent();
+            boolean losesFront = oldFront.isPresent()
+                    && now.filter(it -> it.records().isEmpty()).isPresent();
             if (gainsFront || losesFront) {
                 int place = stages.indexOf(was);
                 stages.set(place, now.orElseThrow().withStates(was.states()));
@@ -86,7 +87,8 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
                 oldFront.ifPresent(stages::remove);
             }
         }
-        return new JobSchema(stages, writer.abandoned(), writer.namesLostFields(), writer.sameFields(), writer.prints());
+        return new JobSchema(
+                stages, writer.abandoned(), writer.namesLostFields(), writer.sameFields(), writer.prints());
     }
 
     /** The names of some stages that are to be dropped, and of the fronts that they may have. */

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.UnknownSchemaException;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.port.Records;
@@ -247,7 +247,8 @@ final class Row<K, V> {
         try {
             key = decodeKey();
             Identity found = Identity.of(table, key);
-            byte[] asGiven = KeySpelling.mattersTo(table.keyCodec()) ? table.keyCodec().encode(key) : found.bytes;
+            byte[] asGiven =
+                    KeySpelling.mattersTo(table.keyCodec()) ? table.keyCodec().encode(key) : found.bytes;
             keyAsGiven = Arrays.equals(asGiven, found.bytes) ? null : asGiven;
             return found;
         } catch (Throwable e) {

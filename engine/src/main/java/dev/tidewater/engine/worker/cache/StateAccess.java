@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.cache;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListSpec;
@@ -10,6 +9,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.ListWalks;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
@@ -62,7 +62,8 @@ public final class StateAccess implements CallState {
         private int calls;
 
         @Override
-        public CallState newCall(Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec, KeySpelling spelling) {
+        public CallState newCall(
+                Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec, KeySpelling spelling) {
             return new StateAccess(this, misses, checkThread, checkSpec, spelling);
         }
 
@@ -99,7 +100,8 @@ public final class StateAccess implements CallState {
         this(shared, misses, () -> {}, _ -> {}, KeySpelling.CANONICAL);
     }
 
-    private StateAccess(Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec, KeySpelling spelling) {
+    private StateAccess(
+            Shared shared, Misses misses, Runnable checkThread, Consumer<StateSpec> checkSpec, KeySpelling spelling) {
         this.checkSpec = checkSpec;
         this.spelling = spelling;
         this.checkThread = checkThread;
@@ -181,7 +183,11 @@ public final class StateAccess implements CallState {
     @Override
     public <K, V> MapState<K, V> state(MapSpec<K, V> spec) {
         // The values may be the keys of another map.
-        return new StoredMap<>(this, startOf(spec, MapSpec.class), spelling.applyTo(spec.keyCodec()), spelling.applyTo(spec.valueCodec()));
+        return new StoredMap<>(
+                this,
+                startOf(spec, MapSpec.class),
+                spelling.applyTo(spec.keyCodec()),
+                spelling.applyTo(spec.valueCodec()));
     }
 
     @Override

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.protocol.OutputLimits;
@@ -41,7 +41,7 @@ final class Emissions {
     Emissions(
             Job job,
             Stage<?, ?> stage,
- KeySpelling spelling,
+            KeySpelling spelling,
             IntUnaryOperator maxRecordBytes,
             BooleanSupplier hasHugeKey,
             Envelopes envelopes) {
@@ -49,7 +49,7 @@ final class Emissions {
         this.hasHugeKey = hasHugeKey;
         this.maxRecordBytes = maxRecordBytes;
         this.stage = stage;
- this.spelling = spelling;
+        this.spelling = spelling;
         this.outputs = stage.outputs();
         this.outputPlaces = outputs.stream().mapToInt(job.outputs()::indexOf).toArray();
     }

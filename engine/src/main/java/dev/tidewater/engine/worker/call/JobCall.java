@@ -199,7 +199,8 @@ public final class JobCall<K, V>
         this.code = new TableRetries(lookups, this::attempt, () -> hasServiceFailed, parking::isAbandoned)::run;
         this.pins = states.newPins();
         this.access = states.newCall(new Misses(), parking::requireItsThread, this::check, layout.keySpelling());
-        this.emissions = new Emissions(job, stage, layout.keySpelling(), maxRecordBytes, this::hasHugeKey, this::envelope);
+        this.emissions =
+                new Emissions(job, stage, layout.keySpelling(), maxRecordBytes, this::hasHugeKey, this::envelope);
         this.partitionIds = layout.ids().ofStage(number);
         this.hasEventTime = job.hasEventTime(stage);
         this.rejectsDoubtfulTimes = job.expiresStateByTimesOf(stage);

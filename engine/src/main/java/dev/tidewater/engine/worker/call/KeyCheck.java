@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.KeyUse;
 import dev.tidewater.engine.protocol.CallSite;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package dev.tidewater.engine.worker.state;
 
-import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.KeyState;
 import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.List;
 import java.util.function.Consumer;

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.worker.state;
 
-import dev.tidewater.api.spi.KeySpelling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyState;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
