@@ -8,5 +8,6 @@
   A key with a `LinkedHashMap` out of order failed its call instead, even in a stage's front.
 - **Fix.** See [the decision](../decisions/spellings-of-a-key.md#keys-that-the-codec-itself-spells-in-two-ways), and [the manual](../../docs/codecs.md#keys).
 - **Limits.** The codec cannot see into a class's own `equals` or serializer. A type id that names a collection's class is written as it is.
-- **Test.** `JsonCanonicalKeysTest`, `KeySpellingsTest`, `CanonicalKeysTest` with four planted bugs, `ImportedFieldsTest.anExportsTreesAreSortedOnlyIfItsFirstLineSaysSo`, and `KeySpellingsIT`.
+  No upgrade notices that the codec of an output, or of a map that is not declared, has begun or ceased to sort.
+- **Test.** `JsonCanonicalKeysTest`, `KeySpellingsTest`, `CanonicalKeysTest` with five planted bugs, `ImportedFieldsTest.anExportsTreesAreSortedOnlyIfItsFirstLineSaysSo`, and `KeySpellingsIT`.
 - **Cost.** A tree is copied each time that it is written as a key, a broadcast row's JSON key is encoded twice, and a read by a JSON key makes one more trip to its node's loop. None was timed.

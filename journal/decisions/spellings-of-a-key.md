@@ -69,6 +69,9 @@ To sort them moves stored state and published keys. Only the last option was bui
 No key format changes, so no upgrade is refused. `withUnsortedSets()` stays the one way for code to ask for the given order, and now covers trees too.
 The price is that a stage which is added to an older job does not sort either.
 
+The flag alone was not enough, since a job brings its own codecs. A new job from an old jar would have recorded it, stored unsorted keys, and lost them when it was rebuilt. Such a job now begins without the flag.
+For any other change, such as adding `withUnsortedSets()`, each schema lists the stages and declared maps whose codecs have a canonical form, and a job with the flag refuses code that differs in that.
+
 A broadcast table stores no key, so every job finds its rows by the canonical form. It still lists them by the bytes as given, since a job may take the first rule that matches.
 
 A wrong guess was that an import could sort an older job's keys by merely reading its lines with the canonical codec. A line with `key_bytes`, or the entry of an undeclared map, would have kept its bytes and never been found.

@@ -115,7 +115,7 @@ class KeySpellingsIT {
             assertThat(await().atMost(Run.PATIENCE).until(() -> kafka.read("again-late"), all -> !all.isEmpty()))
                     .map(record -> new String(record.value(), UTF_8))
                     .containsExactly("220");
-            assertThat(second.run("get", "--state=count.windows-100", ahead).succeeds())
+            assertThat(second.run("get", "--state=count.windows-100-100", ahead).succeeds())
                     .contains("900");
         }
     }

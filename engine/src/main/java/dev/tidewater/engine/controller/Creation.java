@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller;
 
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -98,7 +99,7 @@ final class Creation {
                         : 0,
                 Optional.of(new JobTopology.Graph(orders.graphVersion(), 0))
                         .filter(graph -> graph.version() > 1 && featureLevel >= Feature.GRAPH_CHANGES.level()),
-                featureLevel >= Feature.CANONICAL_KEYS.level());
+                featureLevel >= Feature.CANONICAL_KEYS.level() && CanonicalKeys.canBeWrittenBy(context.job()));
     }
 
     private static void create(

@@ -1,5 +1,6 @@
 package dev.tidewater.node.importing;
 
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
@@ -299,7 +300,7 @@ public final class Import {
                 Optional.of(CodecHistory.NONE.withExamples(new ExampleValues(plan.job()).written())),
                 0,
                 source.skipsIn(inputs, name -> start.goesOn(stage(name).stage())),
-                source.keySpelling() == KeySpelling.CANONICAL);
+                source.keySpelling() == KeySpelling.CANONICAL && CanonicalKeys.canBeWrittenBy(plan.job()));
     }
 
     private void requireSoundGraph(Source source, StartPositions start) {

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
@@ -32,14 +33,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CanonicalKeysTest extends StagedSavepoints {
     private static final String SORTED = "a,b";
     private static final String BACKWARDS = "b,a";
-    private static final Codec<Set<String>> TAGS = new Tags(false);
-    private static final Output<Set<String>, String> BY_TAGS = Output.internal("by-tags", TAGS, Codecs.STRING);
+    private static final Codec<Set<String>> TAGS = new Tags(false, true);
     private static final MapSpec<Set<String>, Long> SEEN = new MapSpec<>("seen", TAGS, Codecs.LONG);
 
     private boolean isCanonical;
 
     CanonicalKeysTest() {
-        super(counting());
+        super(counting(TAGS));
     }
 
     @ParameterizedTest
@@ -70,7 +70,7 @@ class CanonicalKeysTest extends StagedSavepoints {
     @ValueSource(ints = {2, 3})
     void throughAChangeOfTheGraph(int level) {
         startAt(level);
-        Job next = counting()
+        Job next = counting(TAGS)
                 .then(Job.reading("more", Codecs.STRING, Codecs.STRING).process((_, _, _) -> {}));
         cluster.kafka().grow("more", 1);
 
@@ -83,6 +83,21 @@ class CanonicalKeysTest extends StagedSavepoints {
 
         assertCountsOn();
         assertThat(operator.status().orElseThrow().stages()).hasSize(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void codeThatCannotSortIsRefusedOnlyWhereKeysAreSorted(int level) {
+        startAt(level);
+        Job next = counting(new Tags(false, false));
+
+        List<String> refusals = new ArrayList<>();
+        cluster.deployEach(_ -> new Cluster.Build(next, "next", refusals::add), (_, _) -> {});
+        cluster.addWorker("new");
+        pass(20);
+
+        assertThat(refusals.toString().contains("would not sort the keys of stage by-tags")).as("%s", refusals).isEqualTo(isCanonical);
+        assertThat(refusals.isEmpty()).isEqualTo(!isCanonical);
     }
 
     /** The job is then at level 3 in any case, so only the record tells the two apart. */
@@ -111,11 +126,12 @@ class CanonicalKeysTest extends StagedSavepoints {
     }
 
     /** The count lies under the tags twice: as its stage's key, and as a map's. */
-    private static Job counting() {
+    private static Job counting(Codec<Set<String>> keys) {
+ Output<Set<String>, String> byTags = Output.internal("by-tags", keys, Codecs.STRING);
         return Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
-                .writing(BY_TAGS)
-                .process((_, text, context) -> context.emit(BY_TAGS, tagsOf(text), text))
-                .then(Job.reading(BY_TAGS).keeping(SEEN).writing(COUNTS).process((_, text, context) -> {
+                .writing(byTags)
+                .process((_, text, context) -> context.emit(byTags, tagsOf(text), text))
+                .then(Job.reading(byTags).keeping(SEEN).writing(COUNTS).process((_, text, context) -> {
                     long count = Objects.requireNonNullElse(context.state(SEEN).get(tagsOf(text)), 0L) + 1;
                     context.state(SEEN).put(tagsOf(text), count);
                     context.emit(COUNTS, "key", count);
@@ -126,7 +142,7 @@ class CanonicalKeysTest extends StagedSavepoints {
         return new LinkedHashSet<>(List.of(text.split(",")));
     }
 
-    private record Tags(boolean sorts) implements Codec<Set<String>> {
+    private record Tags(boolean sorts, boolean canSort) implements Codec<Set<String>> {
         @Override
         public byte[] encode(Set<String> tags) {
             return Codecs.STRING.encode(String.join(",", sorts ? new TreeSet<>(tags) : tags));
@@ -139,7 +155,7 @@ class CanonicalKeysTest extends StagedSavepoints {
 
         @Override
         public Codec<Set<String>> canonical() {
-            return new Tags(true);
+            return new Tags(canSort, canSort);
         }
 
         @Override

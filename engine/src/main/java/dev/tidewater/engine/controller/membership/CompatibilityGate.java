@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.membership;
 
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -132,10 +133,12 @@ final class CompatibilityGate {
 
     private Optional<String> obstacleTo(Code code) {
         if (isForNextGraph) {
-            return historyFor(code).obstacleTo(code);
+            return historyFor(code).obstacleTo(code).or(() -> otherSpelling(code, historyFor(code).writers()));
         }
         return state.provenance()
                 .obstacleTo(code)
+                .or(() -> otherSpelling(code, state.provenance().writers()))
+                .or(() -> otherSpelling(code, state.oneOfEachSchema().map(member -> member.code().schema()).toList()))
                 .or(() -> Compatibility.ofWiring(code.schema(), leaders)
                         .map(why -> "it differs from the code that the job was created with: " + why))
                 .or(() -> state.oneOfEachSchema()
@@ -143,6 +146,10 @@ final class CompatibilityGate {
                         .flatMap(
                                 member -> conflict(code.schema(), member).or(() -> changedCodec(code, member)).stream())
                         .findFirst());
+    }
+
+    private Optional<String> otherSpelling(Code code, List<JobSchema> others) {
+        return state.layout().hasCanonicalKeys() ? CanonicalKeys.obstacle(code.schema(), others) : Optional.empty();
     }
 
     /** Whether a worker's trial has to wait until the terms that have not reported are fenced. */

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.savepoints;
 
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -328,6 +329,6 @@ public final class Restoration {
         Optional<String> misread =
                 new ExampleValues(job).obstacleIn(history.ofCodecs().toBeDecodedBy(code));
         return Vouching.refusal(
-                code, it -> history.obstacleTo(it).or(() -> misread).or(() -> vouching.doubtAbout(it)));
+                code, it -> history.obstacleTo(it).or(() -> CanonicalKeys.obstacle(it.schema(), history.writers()).filter(_ -> savepoint.hasCanonicalKeys())).or(() -> misread).or(() -> vouching.doubtAbout(it)));
     }
 }

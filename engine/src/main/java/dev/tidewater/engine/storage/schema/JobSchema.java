@@ -29,13 +29,15 @@ import java.util.stream.Stream;
  * @param namesLostFields false if it is from a build that let code drop a stored field without naming it
  * @param sameFields the states and internal topics of which an operator has said that no stored field is lost or retyped
  * @param prints those of its hand-written codecs. Earlier releases took none
+ * @param canonicalKeys see {@link CanonicalKeys}
  */
 public record JobSchema(
         @Field(1) List<StageSchema> stages,
         @Field(2) List<String> abandoned,
         @Field(value = 3, optional = true) boolean namesLostFields,
         @Field(60) List<String> sameFields,
-        @Field(108) List<CodecPrint> prints) {
+        @Field(108) List<CodecPrint> prints,
+ @Field(1095) List<String> canonicalKeys) {
     private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
@@ -303,11 +305,15 @@ public record JobSchema(
     private record Both<T>(T now, T then) {}
 
     public JobSchema(List<StageSchema> stages, List<String> abandoned, boolean namesLostFields) {
-        this(stages, abandoned, namesLostFields, List.of(), List.of());
+        this(stages, abandoned, namesLostFields, List.of(), List.of(), List.of());
     }
 
     public JobSchema withPrints(List<CodecPrint> taken) {
-        return new JobSchema(stages, abandoned, namesLostFields, sameFields, List.copyOf(taken));
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, List.copyOf(taken), canonicalKeys);
+    }
+
+    public JobSchema withCanonicalKeys(List<String> places) {
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, places);
     }
 
     public JobSchema withSameFields(List<String> names) {
@@ -316,14 +322,14 @@ public record JobSchema(
                 abandoned,
                 namesLostFields,
                 names.stream().distinct().sorted().toList(),
-                prints);
+                prints, canonicalKeys);
     }
 
     public static JobSchema of(Job job, List<String> abandoned) {
         return new JobSchema(
                 job.stages().stream().map(stage -> describe(job, stage)).toList(),
                 abandoned.stream().sorted().toList(),
-                true);
+                true).withCanonicalKeys(CanonicalKeys.in(job));
     }
 
     public List<String> stageNames() {
@@ -340,7 +346,7 @@ public record JobSchema(
                 abandoned,
                 namesLostFields,
                 sameFields,
-                prints);
+                prints, canonicalKeys);
     }
 
     /**
@@ -366,7 +372,7 @@ public record JobSchema(
         List<CodecPrint> kept = prints.stream()
                 .filter(print -> heir.stageNamed(print.place().stage()).isPresent())
                 .toList();
-        return new JobSchema(carried, abandoned, namesLostFields, sameFields, kept);
+        return new JobSchema(carried, abandoned, namesLostFields, sameFields, kept, CanonicalKeys.carriedOver(this, heir));
     }
 
     Optional<StageSchema> stageNamed(String name) {
@@ -415,7 +421,7 @@ public record JobSchema(
         return codec.olderFormats().stream().sorted().toList();
     }
 
-    private static Stream<Codec<?>> innermost(Codec<?> codec) {
+    static Stream<Codec<?>> innermost(Codec<?> codec) {
         return codec.parts().isEmpty()
                 ? Stream.of(codec)
                 : codec.parts().stream().flatMap(JobSchema::innermost);
