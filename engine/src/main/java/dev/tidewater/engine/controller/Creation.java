@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller;
 
-import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -20,6 +19,7 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

@@ -37,7 +37,9 @@ final class EarlierWriters {
                 .distinct()
                 .sorted()
                 .toList();
-        JobSchema own = new JobSchema(asImported(importing, stages), abandoned, true).withPrints(importing.prints()).withCanonicalKeys(importing.canonicalKeys());
+        JobSchema own = new JobSchema(asImported(importing, stages), abandoned, true)
+                .withPrints(importing.prints())
+                .withCanonicalKeys(importing.canonicalKeys());
         Set<Place> kept = new HashSet<>();
         for (StageLayout stage : stages) {
             requireSameSides(own, exported, stage.stage().name());
@@ -148,7 +150,9 @@ final class EarlierWriters {
                             stage.checksKeys(),
                             stage.hasImportedKeys()))
                     .toList();
-            laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields()).withPrints(own.prints()).withCanonicalKeys(own.canonicalKeys()));
+            laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields())
+                    .withPrints(own.prints())
+                    .withCanonicalKeys(own.canonicalKeys()));
         }
         return laidOut.stream().distinct().toList();
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.node.importing;
 
-import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeyLayout;
@@ -18,6 +17,7 @@ import dev.tidewater.engine.storage.checkpoint.StateNote;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.savepoint.SstSorter;
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.ExampleValues;

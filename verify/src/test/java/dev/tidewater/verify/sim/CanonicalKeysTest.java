@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
@@ -18,6 +17,7 @@ import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +96,9 @@ class CanonicalKeysTest extends StagedSavepoints {
         cluster.addWorker("new");
         pass(20);
 
-        assertThat(refusals.toString().contains("would not sort the keys of stage by-tags")).as("%s", refusals).isEqualTo(isCanonical);
+        assertThat(refusals.toString().contains("would not sort the keys of stage by-tags"))
+                .as("%s", refusals)
+                .isEqualTo(isCanonical);
         assertThat(refusals.isEmpty()).isEqualTo(!isCanonical);
     }
 
@@ -127,7 +129,7 @@ class CanonicalKeysTest extends StagedSavepoints {
 
     /** The count lies under the tags twice: as its stage's key, and as a map's. */
     private static Job counting(Codec<Set<String>> keys) {
- Output<Set<String>, String> byTags = Output.internal("by-tags", keys, Codecs.STRING);
+        Output<Set<String>, String> byTags = Output.internal("by-tags", keys, Codecs.STRING);
         return Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                 .writing(byTags)
                 .process((_, text, context) -> context.emit(byTags, tagsOf(text), text))

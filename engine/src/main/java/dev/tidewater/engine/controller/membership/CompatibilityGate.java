@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.membership;
 
-import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -14,6 +13,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.CodecExample;
 import dev.tidewater.engine.storage.schema.Compatibility;
@@ -133,12 +133,18 @@ final class CompatibilityGate {
 
     private Optional<String> obstacleTo(Code code) {
         if (isForNextGraph) {
-            return historyFor(code).obstacleTo(code).or(() -> otherSpelling(code, historyFor(code).writers()));
+            return historyFor(code)
+                    .obstacleTo(code)
+                    .or(() -> otherSpelling(code, historyFor(code).writers()));
         }
         return state.provenance()
                 .obstacleTo(code)
                 .or(() -> otherSpelling(code, state.provenance().writers()))
-                .or(() -> otherSpelling(code, state.oneOfEachSchema().map(member -> member.code().schema()).toList()))
+                .or(() -> otherSpelling(
+                        code,
+                        state.oneOfEachSchema()
+                                .map(member -> member.code().schema())
+                                .toList()))
                 .or(() -> Compatibility.ofWiring(code.schema(), leaders)
                         .map(why -> "it differs from the code that the job was created with: " + why))
                 .or(() -> state.oneOfEachSchema()

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.savepoints;
 
-import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -27,6 +26,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -329,6 +329,11 @@ public final class Restoration {
         Optional<String> misread =
                 new ExampleValues(job).obstacleIn(history.ofCodecs().toBeDecodedBy(code));
         return Vouching.refusal(
-                code, it -> history.obstacleTo(it).or(() -> CanonicalKeys.obstacle(it.schema(), history.writers()).filter(_ -> savepoint.hasCanonicalKeys())).or(() -> misread).or(() -> vouching.doubtAbout(it)));
+                code,
+                it -> history.obstacleTo(it)
+                        .or(() -> CanonicalKeys.obstacle(it.schema(), history.writers())
+                                .filter(_ -> savepoint.hasCanonicalKeys()))
+                        .or(() -> misread)
+                        .or(() -> vouching.doubtAbout(it)));
     }
 }

@@ -37,7 +37,7 @@ public record JobSchema(
         @Field(value = 3, optional = true) boolean namesLostFields,
         @Field(60) List<String> sameFields,
         @Field(108) List<CodecPrint> prints,
- @Field(1095) List<String> canonicalKeys) {
+        @Field(1095) List<String> canonicalKeys) {
     private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
@@ -322,14 +322,16 @@ public record JobSchema(
                 abandoned,
                 namesLostFields,
                 names.stream().distinct().sorted().toList(),
-                prints, canonicalKeys);
+                prints,
+                canonicalKeys);
     }
 
     public static JobSchema of(Job job, List<String> abandoned) {
         return new JobSchema(
-                job.stages().stream().map(stage -> describe(job, stage)).toList(),
-                abandoned.stream().sorted().toList(),
-                true).withCanonicalKeys(CanonicalKeys.in(job));
+                        job.stages().stream().map(stage -> describe(job, stage)).toList(),
+                        abandoned.stream().sorted().toList(),
+                        true)
+                .withCanonicalKeys(CanonicalKeys.in(job));
     }
 
     public List<String> stageNames() {
@@ -346,7 +348,8 @@ public record JobSchema(
                 abandoned,
                 namesLostFields,
                 sameFields,
-                prints, canonicalKeys);
+                prints,
+                canonicalKeys);
     }
 
     /**
@@ -372,7 +375,8 @@ public record JobSchema(
         List<CodecPrint> kept = prints.stream()
                 .filter(print -> heir.stageNamed(print.place().stage()).isPresent())
                 .toList();
-        return new JobSchema(carried, abandoned, namesLostFields, sameFields, kept, CanonicalKeys.carriedOver(this, heir));
+        return new JobSchema(
+                carried, abandoned, namesLostFields, sameFields, kept, CanonicalKeys.carriedOver(this, heir));
     }
 
     Optional<StageSchema> stageNamed(String name) {

@@ -88,7 +88,12 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
             }
         }
         return new JobSchema(
-                stages, writer.abandoned(), writer.namesLostFields(), writer.sameFields(), writer.prints(), writer.canonicalKeys());
+                stages,
+                writer.abandoned(),
+                writer.namesLostFields(),
+                writer.sameFields(),
+                writer.prints(),
+                writer.canonicalKeys());
     }
 
     /** The names of some stages that are to be dropped, and of the fronts that they may have. */
