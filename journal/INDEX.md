@@ -31,6 +31,7 @@
 - [The console, and measuring for it](decisions/console.md)
 - [Copying a savepoint back while a job reads it](decisions/copying-a-savepoint-back.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
+- [Corrections of records that have no codec](decisions/corrections-without-a-codec.md)
 - [What an event costs after a growth: gates, families and the switch](decisions/cost-after-a-growth.md)
 - [Why the first version was cheaper, and what storing results once would gain](decisions/cost-against-the-first-version.md)
 - [Why an event costs three times as much at a steady rate](decisions/cost-at-a-steady-rate.md)
@@ -76,6 +77,7 @@
 - [Ownership first, state later: lazy post-copy](decisions/lazy-post-copy.md)
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
+- [A worker with a million keys loses its disk](decisions/lost-disks.md)
 - [Metering's JSON: what is written by hand](decisions/metering-json.md)
 - [What a miss costs](decisions/misses.md)
 - [Model checking the protocol](decisions/model-checking.md)
@@ -129,6 +131,7 @@
 - [The check of twins](decisions/the-check-of-twins.md)
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
+- [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
 - [Timers in processing time take their place among the events](decisions/timers-after-their-input.md)
@@ -331,6 +334,8 @@
 - [F9. While any partition of any output is offline, a worker that joins processes nothing](bugs/bug-F9-joining-while-an-output-is-offline.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
+- [FL20. After a restart of thousands of workers, the controllers depose each other](bugs/bug-FL20-leaders-depose-each-other.md)
+- [FL21. One silent member stops all collection](bugs/bug-FL21-a-silent-member-stops-collection.md)
 - [FL3. A slow store made failovers read every output partition](bugs/bug-FL3-failovers-read-every-output.md)
 - [FL4. Each failover after an election reads the outputs' last minutes again](bugs/bug-FL4-each-failover-reads-the-outputs-again.md)
 - [FL5. A whole restart made its plan while most workers were still waiting to join](bugs/bug-FL5-restart-planned-too-soon.md)
@@ -463,8 +468,8 @@
 - [KN2. A pause changed a `join`'s answers if events had old timestamps](bugs/bug-KN2-old-stamps-in-a-backlog.md)
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
 - [KN21. A growth during the load of a grown table blocked a new job for good](bugs/bug-KN21-growth-in-a-load.md)
-- [KN23. Four things that are unexplained at size](bugs/bug-KN23-unexplained-at-size.md)
-- [KN24. After an election, a failover waits for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
+- [KN23. Three things that are unexplained at size](bugs/bug-KN23-unexplained-at-size.md)
+- [KN24. After an election, a failover waited for a stalled output](bugs/bug-KN24-failover-waits-for-a-stalled-output.md)
 - [KN25. Brokers seemed to use much processor time because clocks were shifted](bugs/bug-KN25-brokers-cpu-with-shifted-clocks.md)
 - [KN26. Ownership did not switch at once](bugs/bug-KN26-turns-put-off-the-switch.md)
 - [KN2a. A backlog does not show that an event's timestamp is too early](bugs/bug-KN2a-arrival-in-a-backlog.md)
@@ -609,6 +614,7 @@
 - [SK3. A sound record could be rejected when only one broker knew of a growth](bugs/bug-SK3-sound-record-rejected-on-the-word-of-laggards.md)
 - [ST1. A spreadsheet's offsets were misread](bugs/bug-ST1-offsets-from-a-spreadsheet.md)
 - [ST1b. With repeating timers, a slightly full worker processed no event at all](bugs/bug-ST1b-starved-by-timers.md)
+- [ST2. When keys are hot in turn, the controller stops cutting them out](bugs/bug-ST2-hot-keys-in-turn.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
 - [SV1. An import connected stages whose watermarks differed](bugs/bug-SV1-import-connects-stages-in-different-times.md)

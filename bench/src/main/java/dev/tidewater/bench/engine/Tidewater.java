@@ -234,7 +234,10 @@ final class Tidewater implements Engine, Operations {
         status().active().forEach(worker -> bytesNow.put(worker.id(), worker.bytes()));
         // The worst one to lose: the source of most of a move, or else the owner of most state.
         return status().plan().finished() || beforeRescale.isEmpty()
-                ? Collections.max(status().active(), Comparator.comparingLong(Worker::bytes))
+                ? status().active().stream()
+                        .filter(worker -> !failed.contains(worker.id()))
+                        .max(Comparator.comparingLong(Worker::bytes))
+                        .orElseThrow()
                 : Collections.max(
                         beforeRescale,
                         Comparator.comparingLong(worker -> worker.bytes() - bytesNow.getOrDefault(worker.id(), 0L)));
@@ -263,14 +266,17 @@ final class Tidewater implements Engine, Operations {
         }
         Status now = status();
         List<Worker> active = now.active();
+        // After a failure, more workers or fewer may share the job until its state has landed.
+        boolean isAtSize =
+                active.size() == Math.min(wantedWorkers, now.everyone().size());
         boolean carrying = now.running()
                 && now.plan().number() >= plan
-                && active.size() == Math.min(wantedWorkers, now.everyone().size())
+                && (!failed.isEmpty() || isAtSize)
                 && active.stream().noneMatch(worker -> failed.contains(worker.id()))
                 && active.stream()
                         .flatMap(worker -> worker.ranges().stream())
                         .noneMatch(range -> range.phase().equals("waiting"));
-        boolean finished = carrying && now.plan().finished() && releasedHaveExited(now);
+        boolean finished = carrying && isAtSize && now.plan().finished() && releasedHaveExited(now);
         return new Progress(active.size(), carrying, finished, now.plan().bytesLeft(), counters(), now.problems());
     }
 
@@ -390,14 +396,26 @@ final class Tidewater implements Engine, Operations {
 
     /** Returns the options that start a job from it. */
     private List<String> importHistory() throws InterruptedException {
-        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store()));
-        command.addAll(spec.job().importOptions());
-        command.add("--partitions=" + spec.partitions());
-        command.add("--scratch=" + spec.directory());
-        String id = "history-" + UUID.randomUUID();
-        command.add("--id=" + id);
-        run(command);
+        List<String> recipe = new ArrayList<>(spec.job().importOptions());
+        recipe.add("--partitions=" + spec.partitions());
+        String id = spec.keptHistory().isPresent() ? KeptHistory.SAVEPOINT : "history-" + UUID.randomUUID();
+        if (spec.keptHistory().isPresent()) {
+            KeptHistory.provide(
+                    spec.keptHistory().get(),
+                    recipe,
+                    spec.directory().resolve("store"),
+                    kept -> importSavepoint(recipe, "--store=" + kept, id));
+        } else {
+            importSavepoint(recipe, store(), id);
+        }
         return List.of(store(), "--from-savepoint=" + id, "--skip-savepoint-check");
+    }
+
+    private void importSavepoint(List<String> recipe, String store, String id) throws InterruptedException {
+        List<String> command = new ArrayList<>(List.of(spec.launcher().toString(), "savepoint", "import", store));
+        command.addAll(recipe);
+        command.addAll(List.of("--scratch=" + spec.directory(), "--id=" + id));
+        run(command);
     }
 
     private void refresh() throws IOException, InterruptedException {

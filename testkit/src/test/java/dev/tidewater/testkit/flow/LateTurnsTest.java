@@ -13,7 +13,6 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.WindowUpdate;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.api.spi.StoredFormats;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
@@ -159,10 +158,42 @@ class LateTurnsTest {
         rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~0", 300);
         rig.send("left", "k", "a20", 30).send("left", "k", "a300", 20).send("left", otherSender(), "a4000", 40);
 
-        List<String> results = rig.watermark(200).results();
+        assertThat(rig.watermark(200).results())
+                .containsExactly("a CLOSED 4001", "a CORRECTION 4021", "a CORRECTION 4321");
+    }
 
-        assertThat(results).hasSize(3).startsWith("a CLOSED 4001").endsWith("a CORRECTION 4321");
-        KnownBug.expectFailure("KN12a", "4321", () -> assertThat(results.get(1)).isEqualTo("a CORRECTION 4021"));
+    @ParameterizedTest
+    @CsvSource({"NONE,100", "MOVE,3", "CRASH,3"})
+    void soItDoesWhenEachLateRecordIsPassed(Disruption disruption, int pairs) {
+        Rig rig = new Rig(disruption, 2, pipeline -> chainedSums(pipeline).to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "~", 300);
+        for (int i = 0; i < pairs; i++) {
+            rig.send("left", "k", "a1", 30).send("left", otherSender(), "a1000", 40);
+        }
+
+        assertThat(rig.watermark(200).results())
+                .isEqualTo(IntStream.rangeClosed(0, pairs)
+                        .mapToObj(late -> "a " + (1_000 * pairs + late))
+                        .toList());
+        assertThat(rig.cells("echo", "a", StoredFormats.HELD.name())).isZero();
+    }
+
+    @Test
+    void andWhenALateRecordHasItsTurnAheadOfOneThatCameBeforeIt() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                3,
+                pipeline -> chainedSums(pipeline)
+                        .byKey(Codecs.STRING)
+                        .window(Windows.tumbling(Duration.ofMillis(200)))
+                        .withUpdates()
+                        .reduce("second", (soFar, next) -> soFar + " " + next)
+                        .map(WindowUpdate::value)
+                        .to(Rig.OUT));
+        rig.watermark(0).send("left", "k", "a1", 10).send("left", "k", "~", 500).send("left", "k", "a20", 30);
+        rig.send("left", otherSenderOf(3), "~", 400).send("left", otherSenderOf(3), "a300", 20);
+
+        assertThat(rig.watermark(600).results()).containsExactly("a 1", "a 1 301", "a 1 301 321");
     }
 
     @Test
@@ -261,6 +292,18 @@ class LateTurnsTest {
         assertThat(behind).containsExactly("k 10");
     }
 
+    /** Its records have no codec, and its aggregate cannot merge. */
+    private static Flow<String, String> chainedSums(Pipeline pipeline) {
+        return Rig.byLetter(left(pipeline))
+                .reduce("echo", (_, value) -> value)
+                .map(LateTurnsTest::amountOf)
+                .chained()
+                .window(HUNDREDS)
+                .withUpdates()
+                .aggregate("window", Aggregate.of(Codecs.LONG, () -> 0L, Long::sum))
+                .map(update -> "" + update.value());
+    }
+
     private static List<String> joinedAndReduced(long tableMillis) {
         Rig rig = new Rig(
                 Disruption.NONE,
@@ -296,16 +339,20 @@ class LateTurnsTest {
 
     /** A key of the partition that {@code k} is not in. */
     private static String otherSender() {
+        return otherSenderOf(2);
+    }
+
+    private static String otherSenderOf(int partitions) {
         return IntStream.range(0, 99)
                 .mapToObj(number -> "k" + number)
-                .filter(key -> partitionOf(key) != partitionOf("k"))
+                .filter(key -> partitionOf(key, partitions) != partitionOf("k", partitions))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static int partitionOf(String key) {
+    private static int partitionOf(String key, int partitions) {
         byte[] bytes = Codecs.STRING.encode(key);
-        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, 2);
+        return Keys.partition(Partitioner.MURMUR2, bytes, 0, bytes.length, partitions);
     }
 
     private static long amountOf(String value) {
