@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * JSON or Protobuf in a schema registry's framing: a zero byte and a schema's id before each value. No registry is asked, so the ids
@@ -34,6 +35,8 @@ public final class RegistryCodec<T> implements Codec<T> {
 
     private final Set<ByteBuffer> headers;
     private final byte[] prefix;
+
+    private volatile @Nullable Codec<T> canonical;
 
     private RegistryCodec(Codec<T> body, List<Integer> ids, List<ByteBuffer> paths) {
         this.body = body;
@@ -112,6 +115,16 @@ public final class RegistryCodec<T> implements Codec<T> {
     @Override
     public Codec<T> forKeys() {
         return new RegistryCodec<>(body.forKeys(), ids, paths);
+    }
+
+    @Override
+    public Codec<T> canonical() {
+        Codec<T> made = canonical;
+        if (made == null) {
+            made = new RegistryCodec<>(body.canonical(), ids, paths);
+            canonical = made;
+        }
+        return made;
     }
 
     @Override

@@ -13,6 +13,7 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -303,7 +304,7 @@ public final class JobHarness {
     @SuppressWarnings("unchecked")
     private static <K> byte[] encodeKey(Stage<K, ?> stage, Object key) {
         try {
-            return stage.keyCodec().encode((K) key);
+            return KeySpelling.CANONICAL.keysOf(stage).encode((K) key);
         } catch (ClassCastException e) {
             throw new IllegalArgumentException(
                     "the keys of stage " + stage.name() + " are not of " + key.getClass(), e);

@@ -9,6 +9,7 @@ import dev.tidewater.api.StateGenerator;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -86,7 +87,7 @@ public final class GeneratedState implements Import.Source {
         long call = calls.incrementAndGet();
         try {
             StageLayout stage = into.stage(stageName);
-            byte[] key = encode(stage.stage().keyCodec(), typedKey);
+            byte[] key = encode(KeySpelling.CANONICAL.keysOf(stage.stage()), typedKey);
             int partition = stage.partitionOf(key);
             if (into.takes(stage, partition, key)) {
                 into.submit(into.laneOf(partition), writer -> {
@@ -146,7 +147,7 @@ public final class GeneratedState implements Import.Source {
         @Override
         public <K, V> void put(MapSpec<K, V> spec, K mapKey, V value) {
             StageLayout.State state = declared(spec);
-            write(state, encode(((MapSpec<?, ?>) state.spec()).keyCodec(), mapKey), value);
+            write(state, encode(((MapSpec<?, ?>) state.spec()).keyCodec().canonical(), mapKey), value);
         }
 
         @Override

@@ -11,6 +11,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.KeyLayout;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.spi.StoredState;
@@ -110,8 +111,8 @@ public final class StageLayout {
     }
 
     /** A re-keyed stage would never find a key in another spelling than its codec's. */
-    public byte[] asStored(byte[] key) {
-        return stage.keyLayout() == KeyLayout.REKEYED ? respelt(stage.keyCodec(), key) : key;
+    public byte[] asStored(byte[] key, KeySpelling spelling) {
+        return stage.keyLayout() == KeyLayout.REKEYED ? respelt(spelling.keysOf(stage), key) : key;
     }
 
     private static <K> byte[] respelt(Codec<K> codec, byte[] key) {
