@@ -8,6 +8,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.Stamped;
 import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.port.JobFailure;
@@ -41,6 +42,13 @@ record NamedState(String name, @Nullable StateSpec spec) {
                 .filter(entry -> entry.getValue().name().equals(storedName))
                 .map(entry -> new NamedState(entry.getKey(), entry.getValue()))
                 .findFirst();
+    }
+
+    /** The same, with a map's keys in a job's spelling. */
+    NamedState in(KeySpelling spelling) {
+        return spec instanceof MapSpec<?, ?> map
+                ? new NamedState(name, new MapSpec<>(map.name(), spelling.applyTo(map.keyCodec()), map.valueCodec()))
+                : this;
     }
 
     /** Bounds are a map's keys or a list's positions, as typed. */
