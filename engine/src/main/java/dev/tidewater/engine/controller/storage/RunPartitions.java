@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
  * this tells which garbage cannot be in the lineage of an epoch that is {@linkplain Roots#unheard unheard}.
  */
 public final class RunPartitions {
+    /** No run is known to be shared between partitions. One that were is held for any unheard epoch. */
+    private static final int SEVERAL = -1;
+
     private final Map<String, Integer> byName = new HashMap<>();
 
     private boolean isNeeded = true;
@@ -23,8 +26,10 @@ public final class RunPartitions {
                     .checkpoints()
                     .forEach(checkpoint -> checkpoint
                             .layers()
-                            .forEach(layer -> byName.put(
-                                    layer.run().name(), checkpoint.range().partition())));
+                            .forEach(layer -> byName.merge(
+                                    layer.run().name(),
+                                    checkpoint.range().partition(),
+                                    (one, other) -> one.equals(other) ? one : SEVERAL)));
         }
     }
 
@@ -43,6 +48,7 @@ public final class RunPartitions {
     public Predicate<String> beyondTheUnheard(Roots roots) {
         Set<Integer> held =
                 roots.unheard().stream().map(epoch -> epoch.range().partition()).collect(Collectors.toSet());
-        return name -> held.isEmpty() || (byName.containsKey(name) && !held.contains(byName.get(name)));
+        return name ->
+                held.isEmpty() || (byName.getOrDefault(name, SEVERAL) != SEVERAL && !held.contains(byName.get(name)));
     }
 }

@@ -14,7 +14,9 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.schema.Code;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.verify.sim.cluster.Move;
 import dev.tidewater.verify.sim.jobs.LedgerOracle.History;
 import dev.tidewater.verify.sim.world.Coverage;
@@ -49,6 +51,9 @@ public final class OwnershipChecker {
         boolean retired;
         long offset;
 
+        /** As logged with its adoption. */
+        List<Long> journals = List.of();
+
         /** The latest that the journal or the control log has; null until it has begun. */
         @Nullable
         Checkpoint checkpoint;
@@ -67,6 +72,7 @@ public final class OwnershipChecker {
     private final Consumer<Move> onMove;
     private final TreeMap<Epoch, Tenure> tenures = new TreeMap<>();
     private final Map<Integer, List<Tenure>> byPartition = new HashMap<>();
+    private final Map<String, Integer> partitionsOfRuns = new HashMap<>();
     private final Map<Term, WorkerInfo> workers = new HashMap<>();
     private final Set<Term> released = new HashSet<>();
     private final List<Term> failedOver = new ArrayList<>();
@@ -97,6 +103,7 @@ public final class OwnershipChecker {
             case ControlEvent.GraphChanged changed -> changed.starts().forEach(this::startFrom);
             case ControlEvent.Planned planned -> plan(planned);
             case ControlEvent.Closed(Checkpoint closing) -> close(closing);
+            case ControlEvent.Adopted(Epoch epoch, List<Long> journals) -> tenure(epoch).journals = journals;
             case ControlEvent.Retired(Epoch epoch) -> tenure(epoch).retired = true;
             case ControlEvent.RemedyApplied(AppliedRemedy applied) ->
                 journalWaived |= applied.remedy() instanceof Remedy.ReplaceJournal;
@@ -235,7 +242,24 @@ public final class OwnershipChecker {
                 .forEach(checkpoint -> advance(owned(checkpoint.epoch(), commit.term()), checkpoint));
     }
 
-    private static void advance(Tenure tenure, Checkpoint checkpoint) {
+    /** What a collector relies on while the epoch is unheard. */
+    private void checkWhatItNames(Tenure tenure, Checkpoint checkpoint) {
+        for (Span span : checkpoint.goneBack().spans()) {
+            if (!tenure.journals.isEmpty() && !tenure.journals.contains((long) span.journal())) {
+                throw new Violation("P8", checkpoint + " has a span outside the journals " + tenure.journals);
+            }
+        }
+        int partition = tenure.range.partition();
+        for (SstView layer : checkpoint.layers()) {
+            if (partitionsOfRuns.computeIfAbsent(layer.run().name(), _ -> partition) != partition) {
+                throw new Violation(
+                        "P8", layer.run().name() + " is of two partitions, one of them that of " + checkpoint);
+            }
+        }
+    }
+
+    private void advance(Tenure tenure, Checkpoint checkpoint) {
+        checkWhatItNames(tenure, checkpoint);
         if (tenure.ended && !checkpoint.equals(tenure.checkpoint)) {
             throw new Violation("P4", checkpoint + " differs from what it had ended with: " + tenure.checkpoint);
         }
