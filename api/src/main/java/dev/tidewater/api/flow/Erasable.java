@@ -118,14 +118,19 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     }
 
     @Override
+    public long timeOf(Either<V, Boolean> either, Context context) {
+        return LateChanges.timeOf(either, context);
+    }
+
+    @Override
     public void hold(K key, Either<V, Boolean> either, TimeOrder<K, Either<V, Boolean>> order, Context context) {
         if (either instanceof Either.Right<V, Boolean> change) {
             LateChanges.Placer<Either<V, Boolean>> placer =
                     (erasure, millis, vacated) -> order.hold(erasure, millis, context);
             if (change.value()) {
-                order.changes().hold(either, LateChanges.timeOf(context), placer, either, context);
+                order.changes().hold(either, timeOf(either, context), placer, either, context);
             } else {
-                order.changes().pullAhead(LateChanges.timeOf(context), placer, context);
+                order.changes().pullAhead(timeOf(either, context), placer, context);
             }
             return;
         }

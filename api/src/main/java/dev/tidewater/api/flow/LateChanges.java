@@ -55,10 +55,13 @@ final class LateChanges<V> {
         this.tagStart = name.tag("^");
     }
 
-    /** The time from which the call's change counts. */
-    static long timeOf(Context context) {
+    /**
+     * The time from which the call's change counts, or that of its record if it is the stream's. The watermark may have passed a late change's
+     * timestamp while the change waited for its turn before a broadcast lookup, but never this time.
+     */
+    static long timeOf(Either<?, ?> either, Context context) {
         return SourceMark.of(context)
-                .filter(SourceMark::isLate)
+                .filter(mark -> mark.isLate() && either instanceof Either.Right)
                 .map(mark -> mark.metMillis() + 1)
                 .orElse(context.timestampMillis());
     }

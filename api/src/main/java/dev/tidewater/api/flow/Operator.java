@@ -31,6 +31,11 @@ interface Operator<K, V> extends Sink<K, V> {
         return false;
     }
 
+    /** The time for which the call's record must not be late. */
+    default long timeOf(V value, Context context) {
+        return context.timestampMillis();
+    }
+
     /** Is told the names of all the states that operators keep in its stage, and what else that stage has. */
     default void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {}
 

@@ -80,7 +80,7 @@ final class Panes<V, A> implements Combiner<V, A> {
     @Override
     public void merge(byte[] partial, Context context) {
         byte[] bytes = readableValueOf(partial);
-        Route.requireOnTime(name, 0, context);
+        Route.requireOnTime(name, context.timestampMillis(), 0, context);
         MapState<Long, A> cells = context.state(byStart);
         long start = paneOf(context.timestampMillis());
         try {

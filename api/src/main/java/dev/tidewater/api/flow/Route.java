@@ -149,16 +149,15 @@ record Route<K, V>(
         return stage;
     }
 
-    private static <K, V> Sink<K, V> onTime(Name name, long latenessMillis, Sink<K, V> operator) {
+    private static <K, V> Sink<K, V> onTime(Name name, long latenessMillis, Operator<K, V> operator) {
         return (key, value, context) -> {
-            requireOnTime(name, latenessMillis, context);
+            requireOnTime(name, operator.timeOf(value, context), latenessMillis, context);
             operator.accept(key, value, context);
         };
     }
 
     /** Sources send late events elsewhere. Only a timer that is set in the past, or a remedy that repeats results, can still make one. */
-    static void requireOnTime(Name name, long latenessMillis, Context context) {
-        long millis = context.timestampMillis();
+    static void requireOnTime(Name name, long millis, long latenessMillis, Context context) {
         if (!Spans.isInRange(millis)) {
             throw new BadRecordException("the timestamp " + millis + " is out of range for operator " + name);
         }

@@ -140,6 +140,11 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
     }
 
     @Override
+    public long timeOf(Either<V, Optional<T>> either, Context context) {
+        return LateChanges.timeOf(either, context);
+    }
+
+    @Override
     public void onTimer(K key, Timer timer, Context context) {
         if (earlier != null) {
             earlier.onTimer(timer, context);
@@ -272,11 +277,9 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
                 && either instanceof Either.Right<V, Optional<T>> change
                 && change.value().isPresent()) {
             long ownMillis = timeField.applyAsLong(change.value().get());
-            return Math.min(
-                    context.timestampMillis(),
-                    Math.max(ownMillis, context.timers().watermarkMillis() + 1));
+            return Math.max(Math.min(ownMillis, context.timestampMillis()), context.timers().watermarkMillis() + 1);
         }
-        return LateChanges.timeOf(context);
+        return timeOf(either, context);
     }
 
     /** Only a late change can be, since it was given a later time than its own. */

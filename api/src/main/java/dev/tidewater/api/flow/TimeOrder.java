@@ -140,6 +140,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
+    public long timeOf(V value, Context context) {
+        return operator.timeOf(value, context);
+    }
+
+    @Override
     public Optional<Timer> successorOf(Timer skipped) {
         return Optional.of(SkippedTimer.inPlaceOf(skipped).toTimer());
     }

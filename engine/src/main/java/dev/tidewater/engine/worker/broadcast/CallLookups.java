@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.time.Envelope;
+import dev.tidewater.engine.time.SourcePlace;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.join.JoinState.HeldEvent;
@@ -48,6 +49,9 @@ public final class CallLookups {
     /** Nothing that the call emits is late by this. */
     private Watermark watermark = Watermark.NONE;
 
+    /** The one that its event met in its own partition, which may be ahead of its range's. */
+    private Watermark met = Watermark.NONE;
+
     private Role role = Role.IN_TURN;
     private Track track = Track.ANY;
 
@@ -79,6 +83,7 @@ public final class CallLookups {
     /** Comes before each attempt at a call. */
     public void beginAt(Watermark ofCall) {
         watermark = ofCall;
+        met = Watermark.NONE;
         role = Role.IN_TURN;
         track = Track.ANY;
         fixedForJoin = null;
@@ -88,6 +93,7 @@ public final class CallLookups {
     /** Lets go of the records that the watermark keeps. */
     public void clear() {
         watermark = Watermark.NONE;
+        met = Watermark.NONE;
     }
 
     /** Returns whether the call's record must wait for its turn, and has been put into its key's state. */
@@ -122,9 +128,10 @@ public final class CallLookups {
     }
 
     /** @param fromPartition the id of the one that the record was read from */
-    public void beginEvent(int keyHash, int fromPartition, Records records, int index) {
+    public void beginEvent(int keyHash, int fromPartition, Records records, int index, SourcePlace.Finder places) {
         if (range != null) {
             partition = fromPartition;
+            met = stage.isInternal() ? Watermark.NONE : places.placeOf(records, index, watermark).watermark();
             track = range.trackOf(partition, records, index);
             turn = range.turns().notBeforeItsKey(keyHash, track, range.turns().ofRecord(partition, records, index));
             begin(range, keyHash, range.stamps().sourceOf(records, index));
@@ -213,10 +220,10 @@ public final class CallLookups {
             return;
         }
         switch (role) {
-            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark, firstSentMillis, times);
+            case IN_TURN -> range.turns().onTaken(hash, track, turn, watermark, met, firstSentMillis, times);
             case HOLDS -> range.turns().onHeld(turn, heldUntilMillis, watermark);
             case RELEASES -> {
-                range.turns().onTaken(hash, track, turn, watermark, firstSentMillis, times);
+                range.turns().onTaken(hash, track, turn, watermark, met, firstSentMillis, times);
                 range.stamps().onEvent(source, time);
             }
             case JOINS, CHANGES_A_ROW -> {}

@@ -7,6 +7,7 @@ import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
+import dev.tidewater.engine.worker.join.SteppedTime;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -16,6 +17,9 @@ final class InputTurns implements TurnSource {
     private final List<PartitionTurns> sources;
     private final ConfirmedEnds ends;
     private final WindowCuts cuts;
+
+    /** The progress, by the watermark that the sources had when they made it. */
+    private final SteppedTime progress = new SteppedTime();
 
     InputTurns(
             List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
@@ -61,16 +65,20 @@ final class InputTurns implements TurnSource {
         return sources.stream().mapToLong(PartitionTurns::knownWatermark).min().orElseThrow();
     }
 
+    /** With several sources the range's watermark rises only between batches, so records that it has taken may have yet to fire their timers. */
     @Override
-    public long progressMillis() {
+    public long progressMillis(long mark) {
         long dueMillis = Long.MAX_VALUE;
+        long watermark = Long.MAX_VALUE;
         for (int i = 0; i < sources.size(); i++) {
             if (!sources.get(i).catchUp()) {
                 return WatermarkRule.NONE;
             }
             dueMillis = Math.min(dueMillis, sources.get(i).dueMillis());
+            watermark = Math.min(watermark, sources.get(i).watermark());
         }
-        return ends.deliveredMillisIfPast(dueMillis);
+        progress.add(watermark, ends.deliveredMillisIfPast(dueMillis));
+        return progress.advanceTo(mark);
     }
 
     long aheadMillis() {

@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.ReadListener;
@@ -155,6 +156,11 @@ final class PartitionTurns implements ReadListener {
     /** No record from the position on has a turn that is due earlier. */
     long dueMillis() {
         return turnAt(Math.min(queue.position(), foundUntil - 1)).dueMillis();
+    }
+
+    /** The partition's own, at the position. It may cost a call of the job's function. */
+    long watermark() {
+        return ProposedWatermark.orNone(queue.watermark());
     }
 
     /** Finds the turns up to and with an offset. Returns false if it has to wait for one. */

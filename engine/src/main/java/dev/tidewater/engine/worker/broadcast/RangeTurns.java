@@ -169,9 +169,9 @@ public final class RangeTurns {
      *
      * @param hasFiredAll whether its mark is as high as its watermark. If not, the progress must wait for that
      */
-    public long nextProgress(boolean hasFiredAll) {
+    public long nextProgress(boolean hasFiredAll, long mark) {
         if (hasFiredAll) {
-            progressMillis = Math.max(progressMillis, source.progressMillis());
+            progressMillis = Math.max(progressMillis, source.progressMillis(mark));
         }
         return behindJoin.applyAsLong(progressMillis);
     }
@@ -227,9 +227,11 @@ public final class RangeTurns {
     /**
      * Says that a call has taken effect. A later stage may hold what it has sent, and its watermark must then wait too.
      *
+     * @param met the watermark that its event met in its own partition
      * @param firstSentMillis the earliest time of what it has passed its turn on with, or the end of time
      */
-    void onTaken(int hash, Track track, Turn turn, Watermark watermark, long firstSentMillis, CallTimes times) {
+    void onTaken(
+            int hash, Track track, Turn turn, Watermark watermark, Watermark met, long firstSentMillis, CallTimes times) {
         boolean hasSent = firstSentMillis != Long.MAX_VALUE;
         if (hasSent && turn.seesMoreThan(reached.highest())) {
             shared.joins().wantProgress();
@@ -248,7 +250,19 @@ public final class RangeTurns {
         }
         passedWatermark = Math.max(passedWatermark, watermark.atLeast());
         if (hasSent && hasEventTime && turn.dueMillis() != Turn.NONE.dueMillis()) {
-            steps.awaitAbove(Math.max(passedWatermark, Math.max(firstSentMillis, Long.MIN_VALUE + 1) - 1), turn);
+            keepOnTime(firstSentMillis, sent == null ? turn : reached.highest(), met);
+        }
+    }
+
+    /**
+     * Has the watermark wait for a record that was sent, but no sooner than it would in calm. In a backlog, the range's watermark can be far
+     * behind that of the record's partition, and a record that is late there must not hold up the timers that came before it.
+     */
+    private void keepOnTime(long millis, Turn turn, Watermark met) {
+        long watermark = Math.max(passedWatermark, Math.max(millis, Long.MIN_VALUE + 1) - 1);
+        // The exact one may cost a call of the job's function.
+        if (!steps.awaitsAbove(Math.max(watermark, met.atLeast()), turn)) {
+            steps.awaitAbove(Math.max(watermark, met.millis()), turn);
         }
     }
 

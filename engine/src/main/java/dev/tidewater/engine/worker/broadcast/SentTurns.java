@@ -135,7 +135,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
     }
 
     @Override
-    public long progressMillis() {
+    public long progressMillis(long mark) {
         return Math.min(senders.deliveredMillis(), firstDueMillis.getAsLong());
     }
 

@@ -18,6 +18,6 @@ sealed interface TurnSource permits InputTurns, SentTurns {
     /** The highest watermark whose turn is known, also among the records that the range has only read. */
     long knownWatermark();
 
-    /** The range will give no call a new cut whose turn is due before this. Its timers are not counted. */
-    long progressMillis();
+    /** The range will give no call a new cut whose turn is due before this. It has fired its timers up to a mark, which is its watermark. */
+    long progressMillis(long mark);
 }

@@ -49,12 +49,26 @@ public final class TurnSteps {
         return below == 0 ? Optional.empty() : Optional.of(steps.get(below - 1).turn());
     }
 
-    /** Has the watermark wait for a time before it rises further, unless it does so already. */
+    /** Whether the watermark waits for a turn before it rises further. */
+    boolean awaitsAbove(long watermark, Turn turn) {
+        return turnAbove(watermark)
+                .filter(present -> present.dueMillis() >= turn.dueMillis())
+                .isPresent();
+    }
+
+    /**
+     * Has it do so. The step takes the turn's cut along with its time. With an earlier cut it would be joined to the step before it, whose
+     * timers would then wait for this time too, and be overtaken by records with later cuts.
+     */
     void awaitAbove(long watermark, Turn turn) {
-        Optional<Turn> present = turnFor(Math.min(Math.max(watermark, toldWatermark), Long.MAX_VALUE - 1) + 1);
-        if (present.isEmpty() || present.get().dueMillis() < turn.dueMillis()) {
-            add(new TurnStep(watermark, present.orElse(Turn.NONE.raisedTo(turn)).dueAt(turn.dueMillis())));
+        if (!awaitsAbove(watermark, turn)) {
+            Turn present = turnAbove(watermark).orElse(Turn.NONE.raisedTo(turn));
+            add(new TurnStep(watermark, present.seeingAtLeast(turn.cut()).dueAt(turn.dueMillis())));
         }
+    }
+
+    private Optional<Turn> turnAbove(long watermark) {
+        return turnFor(Math.min(Math.max(watermark, toldWatermark), Long.MAX_VALUE - 1) + 1);
     }
 
     /** The highest watermark that needs no turn which is due at a time or later. */

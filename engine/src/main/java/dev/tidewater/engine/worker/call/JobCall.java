@@ -641,7 +641,7 @@ public final class JobCall<K, V>
         if (timer != null) {
             lookups.beginTimer(ofKey.hash(), timer);
         } else {
-            lookups.beginEvent(ofKey.hash(), partition, Objects.requireNonNull(records), index);
+            lookups.beginEvent(ofKey.hash(), partition, Objects.requireNonNull(records), index, places);
         }
     }
 
