@@ -184,7 +184,7 @@ final class Batch {
                     .anyMatch(it -> it.sentMillis() > use.sentMillis() && it.sentMillis() < use.arrivalMillis())) {
                 coverage.reached(TwinSituation.USE_OVERTAKEN_BY_A_CHANGE);
             }
-            return withChosenRow(index, item, rules.forJoin(plans, use));
+            return withChosenRow(index, item, rules.forJoin(plans, use, observed.choices().reportMillisOf(index, item)));
         });
     }
 

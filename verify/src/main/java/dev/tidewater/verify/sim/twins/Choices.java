@@ -22,6 +22,7 @@ final class Choices {
     private final Recipe recipe;
     private final RowRules.Permitted tariffs;
     private final Map<Call, Optional<String>> rows = new HashMap<>();
+    private final Map<Call, Long> reportMillis = new HashMap<>();
     private final Map<Reader, Integer> tariffsSeen = new HashMap<>();
 
     Choices(Recipe recipe, Script script) {
@@ -35,12 +36,13 @@ final class Choices {
         return step + " " + joined;
     }
 
-    void add(String key, String report) {
+    void add(String key, String report, long millis) {
         int step = Integer.parseInt(report.substring(0, report.indexOf(' ')));
         String text = report.substring(report.indexOf(' ') + 1, report.lastIndexOf('+'));
         Optional<String> row =
                 Optional.of(report.substring(report.lastIndexOf('+') + 1)).filter(it -> !it.equals(Step.NO_ROW));
         rows.put(new Call(step, key, text), row);
+        reportMillis.put(new Call(step, key, text), millis);
         if (recipe.steps().get(step) == Step.BROADCAST_LOOKUP) {
             requireNoOlderTable(new Reader(step, key), row, report);
         }
@@ -71,6 +73,11 @@ final class Choices {
                         permitted.rows().getFirst().orElse(Step.NO_ROW),
                         permitted.rows().getLast().orElse(Step.NO_ROW),
                         item.cause().latest()));
+    }
+
+    /** When the twin reported its row for an item, or else the end of time. */
+    long reportMillisOf(int step, Item item) {
+        return reportMillis.getOrDefault(new Call(step, item.key(), item.text()), Long.MAX_VALUE);
     }
 
     /** Until the twin has reported its row, this is the oldest that is permitted. */

@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What happened to one twin's inputs, beyond what the script says. It holds nothing that the job has said. */
 final class History {
@@ -14,6 +16,7 @@ final class History {
     private final Map<String, NavigableMap<Long, Integer>> growths = new HashMap<>();
     private final Map<Partition, List<Long>> arrivalsByOffset = new HashMap<>();
     private final List<Disturbance> disturbances = new ArrayList<>();
+    private final NavigableSet<Long> jumpMillis = new TreeSet<>();
     private long raisedAndCaughtUpMillis = Long.MAX_VALUE;
 
     /** From when on a job whose level was raised must be as exact as any other. */
@@ -23,6 +26,16 @@ final class History {
 
     void noteRaisedAndCaughtUp(long millis) {
         raisedAndCaughtUpMillis = millis;
+    }
+
+    void noteClockJump(long millis) {
+        jumpMillis.add(millis);
+    }
+
+    /** Whether some node's time of day was set between two moments. */
+    boolean hasClockJump(long fromMillis, long untilMillis) {
+        Long next = jumpMillis.ceiling(fromMillis);
+        return next != null && next <= untilMillis;
     }
 
     Gaps gaps() {

@@ -75,7 +75,8 @@ final class RowRules {
                                 && gaps.around(earlier).isEmpty());
     }
 
-    Permitted forJoin(List<Sent> changes, Sent event) {
+    /** @param joinedMillis the event had been joined by then */
+    Permitted forJoin(List<Sent> changes, Sent event, long joinedMillis) {
         Traffic.Senders senders = recipe.traffic().senders();
         if (senders == Traffic.Senders.SOUND || senders == Traffic.Senders.HELD_USES) {
             Predicate<Sent> isStampedFirst = change -> change.stampMillis() <= event.stampMillis();
@@ -84,7 +85,7 @@ final class RowRules {
         Gap doubt = gaps.around(event)
                 .orElse(new Gap(event.arrivalMillis() - 2 * WINDOW_MILLIS, event.arrivalMillis() + 2 * WINDOW_MILLIS));
         // Two nodes' times prove no order across a leap of the job's clock, so the timestamps then decide.
-        boolean mayHaveLeapt = recipe.troubles() == Troubles.Kind.WRONG_CLOCKS;
+        boolean mayHaveLeapt = history.hasClockJump(doubt.fromMillis(), joinedMillis);
         long latestMillis = Math.max(doubt.untilMillis(), event.arrivalMillis() + 2 * WINDOW_MILLIS);
         return permit(
                 changes,

@@ -57,10 +57,12 @@ final class Troubles {
         };
         twin.note(disturbance);
         switch (disturbance) {
-            case CLOCK_JUMP ->
+            case CLOCK_JUMP -> {
                 dice.pick(twin.cluster.machines())
                         .loop()
                         .setWallSkewMillis(dice.spread(50, WORST_SKEW_MILLIS) * (dice.chance(0.5) ? 1 : -1));
+                twin.history.noteClockJump(twin.nowMillis());
+            }
             case PAUSE -> {
                 Machine machine = dice.pick(twin.cluster.machines());
                 keepAway(machine, machine.loop().pause());

@@ -310,7 +310,7 @@ public final class Twin {
         if (List.of(Graph.RESULTS.topic(), Graph.ECHOES.topic(), Graph.LATE).contains(topic)) {
             observed.answers().add(topic, textOf(entry.key()), textOf(entry.value()));
         } else if (topic.equals(Graph.CHOICES.topic())) {
-            observed.choices().add(textOf(entry.key()), textOf(entry.value()));
+            observed.choices().add(textOf(entry.key()), textOf(entry.value()), nowMillis());
         } else if (topic.equals(Graph.SILENCES.topic())) {
             observed.silences().add(textOf(entry.key()), textOf(entry.value()), nowMillis());
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim.twins;
 
 import dev.tidewater.engine.protocol.Feature;
+import dev.tidewater.engine.protocol.FeatureStatus;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -73,9 +74,15 @@ final class Witnesses {
             // A worker that is paused has yet to hear of the raise.
             hasLatestLevel = status != null
                     && absences.values().stream().allMatch(count -> count == 0)
-                    && status.features().orElseThrow().level() == Feature.LATEST_LEVEL;
+                    && usesLatestLevel(status.features().orElseThrow(), nowMillis);
         }
         twin.world.timeline().after(POLL_MILLIS * Timeline.MILLIS, this::follow);
+    }
+
+    /** The status shows a level as soon as it is required. Nobody uses it until the moves under way have ended, which needs workers. */
+    private boolean usesLatestLevel(FeatureStatus features, long nowMillis) {
+        return features.level() == Feature.LATEST_LEVEL
+                && (features.waiting().isEmpty() || nowMillis >= twin.history.raisedAndCaughtUpMillis());
     }
 
     /** Returns what says that the disturbance is over. The workers then count again once they have settled. */
