@@ -187,19 +187,39 @@ class BroadcastClocksTest extends StagedPrices {
 
     @Test
     void aShortGapInTheTicksBoundsWhatAWrongClockCanMiss() {
+        sendInAShortGap(0, 8_000);
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void anEventThatIsStampedAheadSeesNoChangeFromAfterItsGap() {
+        sendInAShortGap(0, -20_000);
+
+        assertHealthyWith(2L);
+    }
+
+    @Test
+    void anEventInAGapSeesAnEarlierChangeThatIsStampedAhead() {
+        sendInAShortGap(-4_000, 0);
+
+        assertHealthyWith(2L);
+    }
+
+    /** The price is 2 before the gap, and 3 after it. Some row must change within it, or its two ends would be one cut. */
+    private void sendInAShortGap(long changeAgeMillis, long eventAgeMillis) {
         during(Outage.PAUSE, () -> {
             pass(10);
-            price("key", "2");
+            write(ROWS, "key", "2", changeAgeMillis);
             List<Runnable> wakes = cluster.controllers().stream()
                     .map(each -> each.loop().pause())
                     .toList();
-            write(INPUT, "key", "0", 8_000);
+            write(INPUT, "key", "0", eventAgeMillis);
+            price("other", "9");
             wakes.forEach(Runnable::run);
             pass(5);
             price("key", "3");
         });
-
-        assertHealthyWith(2L);
     }
 
     /**

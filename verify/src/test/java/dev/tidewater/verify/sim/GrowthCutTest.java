@@ -339,6 +339,29 @@ class GrowthCutTest {
             assertCounted(50L, 60L, 500L, 500L, 600L);
         }
 
+        /** The second cut is empty. A source that paused there would never come to the first, which lies further on. */
+        @Test
+        void soDoesOneWhoseNewSourcesHaveYetToReadUpToThatCut() {
+            cluster.kafka().grow(INPUT, 2);
+            startOneWorker();
+            stopWorkers();
+            sendTo(0, "500");
+            sendTo(1, "500");
+            growTo(5);
+            startWorkers();
+            assertThat(problems()).anyMatch(problem -> problem.contains("has 5 partitions but had 2"));
+            cluster.workers().forEach(worker -> worker.loop().pause());
+            order(new Remedy.FollowInput("", List.of(5)));
+            cluster.machines().forEach(Machine::kill);
+            growTo(10);
+            sendTo(9, "600");
+            cluster.controllers().forEach(cluster::boot);
+            startWorkers();
+            order(new Remedy.FollowInput("", List.of(10)));
+
+            assertCounted(500L, 500L, 600L);
+        }
+
         @Test
         void aPartitionThatWasAddedAtLevelTwoHasItsOwnWatermarkAtTheNextGrowth() {
             cluster.pinFeatureLevel(2);
