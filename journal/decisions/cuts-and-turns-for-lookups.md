@@ -11,6 +11,16 @@ It now sees the table's offsets at the end of its event's window. That cut trave
 | A timer's cut | That of a step, which names no sender. | A cut for each sender would need a protocol for moves. |
 | A function that fails on an old row | It is still tried on the latest table. | Nothing else lets a user mend a missing row. |
 
+## A timer in a gap
+In a gap nobody can know when the record that fired a timer was sent. So a timer either misses changes when a clock has gone slow, or sees later rows when all are sound.
+
+| a timer sees | with a slow clock | with sound clocks |
+| --- | --- | --- |
+| the cut that the record's timestamp chooses, as in 952ee5601 | It misses a change that 9d552cb60 showed it ([TZ7](../bugs/bug-TZ7-a-timer-in-a-gap-misses-a-change.md)). | It has the rows of calm. |
+| the cut at the gap's end. Chosen, since an upgrade must make no answer worse | It misses nothing. | It has later rows, but none later than in 9d552cb60. |
+
+The step could simply have had that cut, and been due at the gap's end. That was not built: a stage behind a `keyBy` would hold a whole gap's results in its state.
+
 ## What was not deleted
 The plan was to delete `LookupTime`, `ChangeTime`, `SteadySkew` and `LeastDelay`. They all remain, behind `StampRule`. A job at level 2 must keep its answers through an upgrade, and gaps and `order-join --by stamps` use the same rule.
 With level 2, only the question about timestamps and the floors for level 2 can go. The rest can go if gaps give up the allowance for clocks that were wrong before. That would cost misses for such senders.
@@ -50,6 +60,6 @@ The median time from sending an event to reading its result, in two runs:
 So a quiet table is not free, as was hoped. No record waits for its turn then. The likely cause is that the first stage now waits for Kafka to confirm the cut, before the lookup's stage asks again. That was not traced, nor measured on a quiet machine.
 
 ## The model
-`turns.pml` has moves, gaps and savepoints. It has 3.6 million states, and 12 safeguards that it fails without. It has no growth of an input, and no full partition.
+`turns.pml` has moves, gaps and savepoints. It has 3.6 million states, and 13 safeguards that it fails without. It has no growth of an input, and no full partition.
 
 No test is known to cover the two clamps of a timestamp to its gap. `BroadcastClocksTest.aShortGapInTheTicksBoundsWhatAWrongClockCanMiss` passes without either, so the planted bug for them was taken out.

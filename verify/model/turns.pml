@@ -9,6 +9,7 @@ mtype = {
     sendSteps,          // without it: timersRow
     storeSteps,         // without it: timersRow
     storeUnsentSteps,   // without it: timersRow
+    stepsKeepGapsEnd,   // without it: timerMissesNothing
     oneRecordForBoth,   // without it: timersRow
     capByProgress,      // without it: ownRow
     capByHeld,          // without it: notLate
@@ -31,10 +32,10 @@ mtype = {
 #define PROGRESS 3
 #define BOTH 4
 
-bool ownRow = true, timersRow = true, notLate = true, inOrder = true, quietIsFree = true, finishes = true;
+bool ownRow = true, timersRow = true, timerMissesNothing = true, notLate = true, inOrder = true, quietIsFree = true, finishes = true;
 
 // The logs. The table changes once in each unit of time, so a record's cut is also when it arrived. The first sender may have a gap, where a
-// cut comes from a stamp and may be lower than that of the record before it.
+// cut comes from a stamp and may be lower than that of the record before it. Such a record may have arrived as late as the last cut.
 byte cut[ALL], due[ALL], closer[2];
 bool hasGap, isQuiet, goesElsewhere;
 
@@ -48,7 +49,7 @@ chan topic = [1] of { byte, bit, byte };
 // The receiver's checkpoint. Its step is the turn that a watermark past the timer needs, or 0.
 byte rangeCut = 1, keySaw, step, called[2];
 byte held, heldInOrder[ALL], arrivals;
-bool fired, passed;
+bool fired, passed, stepIsInGap;
 
 // Only in its owner's memory.
 bool mark[2];
@@ -104,6 +105,7 @@ inline call(r) {
 inline moveReceiver() {
     passed = watermarkPasses;
     step = (has(storeSteps) -> step : 0);
+    stepIsInGap = stepIsInGap && has(storeSteps);
     mark[0] = false;
     mark[1] = false;
     progress[0] = 0;
@@ -124,8 +126,9 @@ end:
     :: d_step { timerIsDue ->
         fired = true;
         rangeCut = greater(rangeCut, step);
-        keySaw = greater(keySaw, rangeCut);
-        promise(timersRow, hasGap || keySaw == greater(cut[at(0, closer[0])], cut[at(1, closer[1])]))
+        keySaw = (stepIsInGap && has(stepsKeepGapsEnd) -> LAST_CUT : greater(keySaw, rangeCut));
+        promise(timersRow, hasGap || keySaw == greater(cut[at(0, closer[0])], cut[at(1, closer[1])]));
+        promise(timerMissesNothing, !hasGap || keySaw == LAST_CUT)
     }
     :: d_step { !timerIsDue && heldIsDue ->
         value = NEVER;
@@ -145,7 +148,7 @@ end:
     :: d_step { !timerIsDue && !heldIsDue && nempty(topic) ->
         topic ? kind, sender, value;
         if
-        :: kind == STEP -> step = greater(step, value)
+        :: kind == STEP -> step = greater(step, value); stepIsInGap = stepIsInGap || (hasGap && sender == 0)
         :: kind == MARK -> mark[sender] = true
         :: kind == PROGRESS -> progress[sender] = greater(progress[sender], value)
         :: kind == BOTH -> mark[sender] = true; progress[sender] = greater(progress[sender], value)

@@ -162,6 +162,7 @@ final class Export {
         ExportedPast.writeBroadcast(part.broadcastPast(), out);
         ExportedPast.writeSweptDeletion(part, out);
         ExportedPast.writeLoad(part.source(), out);
+        ExportedPast.writeConfirmation(part.source(), out);
         out.writeArrayFieldStart("ahead");
         for (SlicePosition lead : part.source().leads()) {
             out.writeStartObject();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.checkpoint.PendingTombstones;
@@ -33,6 +34,7 @@ final class ExportedPast {
     private static final String PENDING = "pending_tombstones";
     private static final String BROADCAST = "broadcast";
     private static final String SWEPT_DELETION = "swept_deletion";
+    private static final String CONFIRMED_END = "confirmed_end";
 
     private ExportedPast() {}
 
@@ -153,6 +155,30 @@ final class ExportedPast {
 
     static long readSweptDeletion(ExportLine line) {
         return line.optionalNumber(SWEPT_DELETION).orElse(0);
+    }
+
+    static void writeConfirmation(SourcePosition position, JsonGenerator out) throws IOException {
+        if (position.confirmation().isPresent()) {
+            out.writeObjectFieldStart(CONFIRMED_END);
+            out.writeNumberField("at", position.confirmation().get().timeOfDayMillis());
+            out.writeNumberField("join_clock", position.confirmation().get().progressMillis());
+            out.writeEndObject();
+        }
+    }
+
+    static Optional<EndConfirmation> readConfirmation(ExportLine line) {
+        return Optional.ofNullable(line.fields().get(CONFIRMED_END))
+                .map(ExportLine::of)
+                .map(end -> new EndConfirmation(timeIn(end, "join_clock"), timeIn(end, "at")));
+    }
+
+    private static long timeIn(ExportLine line, String name) {
+        long millis = line.number(name);
+        if (millis < 0) {
+            throw new IllegalArgumentException(
+                    "its field " + CONFIRMED_END + " has a time before 1970; restore it, or leave it out");
+        }
+        return millis;
     }
 
     private static Optional<Long> numberIn(ExportLine line, String name) {

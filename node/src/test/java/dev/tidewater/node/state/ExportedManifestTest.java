@@ -16,6 +16,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.InputPast;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
@@ -77,8 +78,7 @@ class ExportedManifestTest {
             Map.entry("Checkpoint.spans", "a savepoint has none"),
             Map.entry("Checkpoint.wayBack", "a restore drops it too"),
             Map.entry("Checkpoint.skippedTimers", "a restore drops them too"),
-            Map.entry("Checkpoint.requestMillis", "a restore drops it too"),
-            Map.entry("SourcePosition.confirmation", "a restore drops it too"));
+            Map.entry("Checkpoint.requestMillis", "a restore drops it too"));
 
     /** An export has these in their stored encoding, so with any field that they gain. */
     private static final Set<Class<?>> CARRIED_WHOLE =
@@ -193,6 +193,7 @@ class ExportedManifestTest {
                 .withPendingTombstones(Optional.of(new PendingTombstones(25, 26, 3)))
                 .noting(List.of(new StateNote("loose", "its layout", "a build")))
                 .afterSweeping(900)
+                .confirmedAt(Optional.of(new EndConfirmation(27, 28)))
                 .withBroadcastPast(Optional.of((BroadcastPast) new Specimens().of(BroadcastPast.class)));
     }
 

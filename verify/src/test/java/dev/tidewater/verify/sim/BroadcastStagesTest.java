@@ -3,12 +3,15 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
@@ -22,11 +25,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lookup comes after a {@code keyBy}, a window of ten seconds, or both. An event's time is its timestamp. */
 class BroadcastStagesTest {
@@ -289,7 +294,67 @@ class BroadcastStagesTest {
     void aWindowMissesNoChangeIfItIsClosedByASenderWhoseClockFellBehindInTheOutage() {
         Staged job = new Staged(Shape.WINDOW);
         job.start();
-        job.during(StagedPrices.Outage.PAUSE, () -> {
+
+        closeAWindowByASlowClock(job, StagedPrices.Outage.PAUSE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "WINDOW, GAP", "WINDOW, RESTART", "WINDOW, RESTORE",
+        "KEY_BY_AND_WINDOW, GAP", "KEY_BY_AND_WINDOW, RESTART", "KEY_BY_AND_WINDOW, RESTORE",
+        "WINDOW_AND_KEY_BY, GAP", "WINDOW_AND_KEY_BY, RESTART", "WINDOW_AND_KEY_BY, RESTORE"
+    })
+    void norIfThatWasInAGap(Shape shape, StagedPrices.Outage outage) {
+        Staged job = new Staged(shape);
+        job.start();
+
+        closeAWindowByASlowClock(job, outage);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WINDOW", "KEY_BY_AND_WINDOW", "WINDOW_AND_KEY_BY"})
+    void norAtLevel2(Shape shape) {
+        closeAWindowByASlowClock(StagedPrices.startAtLevelTwo(new Staged(shape)), StagedPrices.Outage.FAILOVER);
+    }
+
+    /** The gap's only event raises no watermark. It is late, and its timer is due at once. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesATimerThatALateEventSetsInAGap(boolean isBehindAKeyBy) {
+        Pipeline pipeline = new Pipeline();
+        Flow<String, String> events = pipeline.from(Job.reading(StagedCounts.INPUT, Codecs.STRING, Codecs.STRING)
+                .eventTime(EventTime.ofRecords(Duration.ZERO)));
+        (isBehindAKeyBy ? rekeyed(events) : events.byKey())
+                .process("delayed", new Delaying())
+                .join(StagedPrices.PRICES, _ -> "key", (_, row) -> StagedPrices.priceOf(row))
+                .to(StagedCounts.COUNTS);
+        StagedPrices job = new StagedPrices(pipeline.job()) {};
+        job.start();
+        job.pass(30);
+        job.write(StagedCounts.INPUT, "key", "tick", -20_000);
+
+        job.during(StagedPrices.Outage.RESTART, () -> {
+            job.price("key", "2");
+            job.write(StagedCounts.INPUT, "key", "0", 3_000);
+        });
+
+        job.assertHealthyWith(2L);
+    }
+
+    private record Delaying() implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String value, Context context, Consumer<String> out) {
+            context.timers().set(Timer.inEventTime(context.timestampMillis() + 1));
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            out.accept("0");
+        }
+    }
+
+    private static void closeAWindowByASlowClock(Staged job, StagedPrices.Outage outage) {
+        job.during(outage, () -> {
             job.pass(20);
             job.price("key", "2");
             job.write(StagedCounts.INPUT, "key", "0", 3_000);

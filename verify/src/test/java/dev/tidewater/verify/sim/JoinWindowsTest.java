@@ -3,7 +3,9 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
@@ -12,10 +14,12 @@ import dev.tidewater.verify.sim.ports.SimKafka;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join whose worker was away gives the rows, and asks the questions, of one that kept up. The row is 1 at first. */
 class JoinWindowsTest extends StagedPrices {
@@ -77,15 +81,36 @@ class JoinWindowsTest extends StagedPrices {
     void soItDoesAfterARestore() {
         answerAChangeWithAStampFromBefore(Outage.RESTORE);
 
-        KnownBug.expectFailure("TZ5", "[1L, 1L]", () -> assertHealthyWith(1L, 2L));
+        assertHealthyWith(1L, 2L);
     }
 
     @Test
-    void aControllerThatHasJustStartedSeesRecordsArrive() {
+    void andAfterARestoreOntoMorePartitions() {
+        String key = IntStream.range(0, 10)
+                .mapToObj(number -> "key" + number)
+                .filter(each -> Keys.partition(Partitioner.MURMUR2, Codecs.STRING.encode(each), 0, each.length(), 2) == 0)
+                .findFirst()
+                .orElseThrow();
+        goBy(JoinOrder.ARRIVAL);
+        price(key, "1");
+        use(key);
+        during(Outage.RESTORE, () -> {
+            price(key, "2");
+            write(INPUT, key, "0", world.timeline().wallMillis() - startedMillis);
+            cluster.kafka().grow(INPUT, 2);
+        });
+
+        assertHealthyWith(1L, 2L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -900, 900, -3_600_000})
+    void aControllerThatHasJustStartedSeesRecordsArrive(long skewMillis) {
         goBy(JoinOrder.ARRIVAL);
         cluster.machines().forEach(Machine::kill);
         pass(30);
         cluster.controllers().forEach(cluster::boot);
+        cluster.controllers().forEach(each -> each.loop().setWallSkewMillis(skewMillis));
         world.timeline().runFor(500 * MILLIS);
         produce(ROWS, 2, 0);
         world.timeline().runFor(300 * MILLIS);
@@ -94,7 +119,7 @@ class JoinWindowsTest extends StagedPrices {
         cluster.workers().forEach(cluster::boot);
         pass(40);
 
-        KnownBug.expectFailure("TZ6", "[1L]", () -> assertHealthyWith(2L));
+        assertHealthyWith(2L);
     }
 
     @Test

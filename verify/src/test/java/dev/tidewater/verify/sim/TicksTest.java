@@ -62,6 +62,44 @@ class TicksTest extends StagedPrices {
 
         sendFor(30);
 
+        assertNoPauseInTheTicks();
+    }
+
+    @Test
+    void soTheyDoWhileNobodyCanTakeItsPlace() {
+        sendFor(1);
+        var _ = cluster.kafka().takeOffline(Cluster.TOPICS.control());
+        cluster.controllers().getFirst().losePower();
+
+        sendFor(60);
+
+        assertNoPauseInTheTicks();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-3_600_000, -900, 900, 3_600_000})
+    void aControllerThatHasHeardNoLeaderDatesItsTicksByTheBrokers(long skewMillis) {
+        cluster.machines().forEach(Machine::kill);
+        pass(30);
+        Machine controller = cluster.controllers().getFirst();
+        cluster.boot(controller);
+        controller.loop().setWallSkewMillis(skewMillis);
+        world.timeline().runFor(500 * MILLIS);
+        ticks.clear();
+
+        sendFor(1);
+
+        assertThat(ticks).hasSizeGreaterThan(8);
+        assertNoTickIsMisdated();
+    }
+
+    private void assertNoTickIsMisdated() {
+        assertThat(ticks)
+                .allMatch(
+                        each -> Math.abs(each.tick().answeredMillis() - each.trueMillis()) < SourceTime.PROMPT_MILLIS);
+    }
+
+    private void assertNoPauseInTheTicks() {
         for (int i = 1; i < ticks.size(); i++) {
             assertThat(ticks.get(i).trueMillis() - ticks.get(i - 1).trueMillis())
                     .isLessThan(SourceTime.PROMPT_MILLIS / 2);
@@ -82,9 +120,7 @@ class TicksTest extends StagedPrices {
         sendFor(10);
 
         assertThat(ticks).hasSizeGreaterThan(190);
-        assertThat(ticks)
-                .allMatch(
-                        each -> Math.abs(each.tick().answeredMillis() - each.trueMillis()) < SourceTime.PROMPT_MILLIS);
+        assertNoTickIsMisdated();
     }
 
     @Test

@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.checkpoint.PackedLayers;
@@ -285,6 +286,7 @@ final class StageStart {
                                     .withPendingTombstones(part.source().pendingTombstones())
                             : placed.withOffsets(offset -> nearestInLog(partition, offset));
                     return resumed.withReadEnds(readEndsOf(partition))
+                            .confirmedAt(part.source().confirmation())
                             .stoppingBefore(futureRecordsOf(partition))
                             .withAdded(part.added().stream()
                                     .map(added -> withinLog(part, added))
@@ -310,7 +312,8 @@ final class StageStart {
 
     /** A new partition's parts, over the runs that hold its keys. It is cut only where offsets or watermarks differ. */
     List<Checkpoint> newParts(int partition, List<SstView> layers) {
-
+        Optional<EndConfirmation> confirmation =
+                EndConfirmation.inherit(resumedPositionsIn(partition).toList());
         List<StateNote> notes =
                 savedParts().flatMap(part -> part.notes().stream()).distinct().toList();
         long unreadSinceMillis = unreadSinceMillis(partition);
@@ -340,6 +343,7 @@ final class StageStart {
                         .afterSweeping(sweptDeletionMillis)
                         .withUnreadSince(unreadSinceMillis, 0)
                         .withPendingTombstones(pendingTombstonesOf(partition))
+                        .confirmedAt(confirmation)
                         .withReadEnds(readEndsOf(partition))
                         .stoppingBefore(futureRecordsOf(partition)));
                 from = until;

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.controller.ticks;
 
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Request;
@@ -15,18 +16,20 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The job's {@link ProgressClock}, as one controller knows it. The leader has the clock that the workers follow. A standby only asks the
- * leader, so that its own time of day can neither misdate a tick nor move the job's clock.
+ * The job's {@link ProgressClock}, as one controller knows it. The leader has the clock that the workers follow. A standby asks the
+ * leader, and until one answers it goes by the brokers. So its own time of day can neither misdate a tick nor move the job's clock.
+ *
+ * <p>A standby may miss a leap. Its ticks stay true, since each says how far its clock was ahead of the time of day.
  */
 final class TickClock {
-    /** A standby has taken over by then, unless it is cut off from a leader that lives and ticks. */
+    /** A standby has taken over by then, unless it is cut off from a leader that lives, and whose clock may leap. */
     private static final int TIMEOUTS_PER_ANSWER = 5;
 
     /** The clock shows a time between these. */
     record Reading(long earliestMillis, long latestMillis) {}
 
-    /** The leader's clock showed a time at some moment between two of this machine's. */
-    private record Answer(long millis, long askedNanos, long answeredNanos) {}
+    /** The job's clock showed a time at some moment between two of this machine's. */
+    private record Answer(long millis, long askedNanos, long answeredNanos, boolean isLeaders) {}
 
     private final Loop loop;
     private final RpcEndpoint exchange;
@@ -64,13 +67,27 @@ final class TickClock {
         own = null;
     }
 
-    /** Empty for a standby that has not heard a leader lately. */
+    /** Sets a clock that nobody has set yet, to where it would be had it run since a tick was written. A slow answer would widen every window. */
+    void recall(Tick last, ClockGap toBrokers, long askedNanos) {
+        if (read().isEmpty() && !toBrokers.equals(ClockGap.UNKNOWN) && isPrompt(askedNanos)) {
+            long millis = loop.wallMillis() + toBrokers.leastMillis() + last.clockAheadMillis();
+            answer = new Answer(millis, askedNanos, loop.nanos(), false);
+        }
+    }
+
+    boolean hasHeardALeaderLately() {
+        return answer != null
+                && answer.isLeaders()
+                && loop.nanos() - answer.askedNanos() <= TIMEOUTS_PER_ANSWER * timeout.toNanos();
+    }
+
+    /** Empty for a standby that has heard neither a leader nor the brokers. */
     Optional<Reading> read() {
         if (own != null) {
             long millis = own.earliestMillis();
             return Optional.of(new Reading(millis, millis));
         }
-        if (answer == null || loop.nanos() - answer.askedNanos() > TIMEOUTS_PER_ANSWER * timeout.toNanos()) {
+        if (answer == null) {
             return Optional.empty();
         }
         return Optional.of(new Reading(
@@ -95,10 +112,14 @@ final class TickClock {
                     isAsking = false;
                     if (!(result instanceof Result.Ok<Response.ProgressTime>(Response.ProgressTime(long millis)))) {
                         likelyLeader = (likelyLeader + 1) % controllers.size();
-                    } else if (loop.nanos() - askedNanos <= Tick.INTERVAL.toNanos()) {
-                        answer = new Answer(millis, askedNanos, loop.nanos());
+                    } else if (isPrompt(askedNanos)) {
+                        answer = new Answer(millis, askedNanos, loop.nanos(), true);
                     }
                 });
+    }
+
+    private boolean isPrompt(long askedNanos) {
+        return loop.nanos() - askedNanos <= Tick.INTERVAL.toNanos();
     }
 
     private long millisSince(long nanos) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Appends one controller's ticks. Of a series with the same ends it writes the first two and the last, so an idle job writes nothing.
  * The second shows that later records arrived after all that the first had, even if the last is never written.
  *
- * <p>No tick is sent twice, since one that came much later would be in the way of a search. A lost tick only widens a window.
+ * <p>It sends no tick twice, since one that came much later would be in the way of a search. A lost tick only widens a window.
  */
 final class TickWriter {
     private static final int MAX_APPENDS_IN_FLIGHT = 16;

@@ -4,8 +4,10 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.ClockGap;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
@@ -70,6 +72,7 @@ public final class Ticker {
     private Recall recall = Recall.DONE;
     private boolean wasAnswered = true;
     private long troubleMillis;
+    private boolean isAskingBrokers;
     private boolean hasLevel;
     private boolean isRunning;
 
@@ -95,7 +98,7 @@ public final class Ticker {
 
     /** Says that its controller leads from now on. Returns the clock that the workers are to follow. */
     public ProgressClock lead() {
-        recall = clock.read().isPresent() ? Recall.DONE : Recall.DUE;
+        recall = clock.hasHeardALeaderLately() ? Recall.DONE : Recall.DUE;
         return clock.lead();
     }
 
@@ -149,6 +152,7 @@ public final class Ticker {
         if (writesTicks) {
             clock.askLeader();
             recallIfDue();
+            askBrokersIfUnset();
         }
         Optional<TickClock.Reading> asked = clock.read().filter(_ -> writesTicks && recall == Recall.DONE);
         // In the other order a change could fall behind the cut, and the record that followed it still before the
@@ -204,6 +208,32 @@ public final class Ticker {
                     },
                     () -> recall = Recall.DUE);
         }
+    }
+
+    /** Nobody may lead for seconds after a start, and the workers may be away too. */
+    private void askBrokersIfUnset() {
+        if (clock.read().isPresent() || isAskingBrokers) {
+            return;
+        }
+        isAskingBrokers = true;
+        writer.readLast(
+                last -> askBrokers(last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0))),
+                () -> isAskingBrokers = false);
+    }
+
+    /** Only an append tells their time. The last tick is still true, and leaves the topic in order for searches and other controllers. */
+    private void askBrokers(Tick last) {
+        if (clock.read().isPresent()) {
+            isAskingBrokers = false;
+            return;
+        }
+        long askedNanos = ports.loop().nanos();
+        ports.log().compareClocks(topics.ticks(), Tick.FORMAT.encode(last), result -> {
+            isAskingBrokers = false;
+            if (result instanceof Result.Ok<List<ClockGap>>(List<ClockGap> gaps)) {
+                gaps.forEach(gap -> clock.recall(last, gap, askedNanos));
+            }
+        });
     }
 
     private void write(TickClock.Reading asked, List<TopicEnds> ends, TableCut cut) {

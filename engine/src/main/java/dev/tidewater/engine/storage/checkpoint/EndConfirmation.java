@@ -13,7 +13,7 @@ import java.util.Optional;
 public record EndConfirmation(
         @Field(1) long progressMillis, @Field(2) long timeOfDayMillis) {
     /** What holds for all of these. It is empty unless each has one. */
-    static Optional<EndConfirmation> inherit(List<SourcePosition> parts) {
+    public static Optional<EndConfirmation> inherit(List<SourcePosition> parts) {
         return parts.stream().anyMatch(part -> part.confirmation().isEmpty())
                 ? Optional.empty()
                 : parts.stream().flatMap(part -> part.confirmation().stream()).reduce(EndConfirmation::earlierOf);

@@ -11,7 +11,8 @@ import java.util.Optional;
  * @param dueMillis every record with an earlier cut had reached Kafka by this time of the {@link dev.tidewater.engine.time.ProgressClock}.
  *     It never falls from one record of a key to the next
  * @param cut a table that it lacks is looked at by timestamps
- * @param upTo present if nobody saw the record arrive. The cut is then the least that the call sees, and this is the most
+ * @param upTo present if nobody saw the record arrive. The cut is then the least that the call sees, and this is the most. A timer in
+ *     event time sees the most, since no timestamp says when its watermark came
  */
 public record Turn(
         @Field(1) long dueMillis,
@@ -26,9 +27,18 @@ public record Turn(
         this(dueMillis, cut, Optional.empty());
     }
 
-    /** Whether its cut has a change that the other's lacks. */
+    /** The latest version that a call may see of the tables in its cut. */
+    public TableCut latestCut() {
+        return upTo.isEmpty() ? cut : cut.laterOf(upTo.get()).onlyTablesOf(cut);
+    }
+
+    /** Whether its calls see, or may see, a change that the other's do not. */
     public boolean seesMoreThan(Turn other) {
-        return !other.cut.includes(cut);
+        return !other.cut.includes(cut) || (upTo.isPresent() && !other.latestCut().includes(latestCut()));
+    }
+
+    public boolean seesTheSameAs(Turn other) {
+        return cut.equals(other.cut) && upTo.equals(other.upTo);
     }
 
     public Turn dueAt(long millis) {
@@ -44,16 +54,26 @@ public record Turn(
 
     /** The first turn that comes before neither. It is this very one if the other adds nothing. */
     public Turn raisedTo(Turn other) {
-        if (other.dueMillis <= dueMillis && upTo.isEmpty() && !other.seesMoreThan(this)) {
+        if (other.dueMillis <= dueMillis && !other.seesMoreThan(this)) {
             return this;
         }
-        return new Turn(Math.max(dueMillis, other.dueMillis), other.cut.laterOf(cut));
+        TableCut least = other.cut.laterOf(cut);
+        TableCut most = upTo.isEmpty() && other.upTo.isEmpty() ? least : other.latestCut().laterOf(latestCut());
+        return between(Math.max(dueMillis, other.dueMillis), least, most);
     }
 
     /** As {@link #raisedTo}, but without the tables that the later of the two lacks, which may have changed. On a tie, the other is later. */
     public Turn followedBy(Turn other) {
-        Turn both = raisedTo(other);
-        TableCut known = both.cut.onlyTablesOf(other.dueMillis >= dueMillis ? other.cut : cut);
-        return known.equals(both.cut) ? both : new Turn(both.dueMillis, known);
+        return raisedTo(other).onlyTablesOf(other.dueMillis >= dueMillis ? other.cut : cut);
+    }
+
+    /** Without the tables that a cut lacks. */
+    public Turn onlyTablesOf(TableCut other) {
+        TableCut known = cut.onlyTablesOf(other);
+        return known.equals(cut) ? this : between(dueMillis, known, latestCut().onlyTablesOf(other));
+    }
+
+    private static Turn between(long dueMillis, TableCut least, TableCut most) {
+        return new Turn(dueMillis, least, least.includes(most) ? Optional.empty() : Optional.of(most));
     }
 }

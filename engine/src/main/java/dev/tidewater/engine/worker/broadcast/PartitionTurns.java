@@ -246,8 +246,10 @@ final class PartitionTurns implements ReadListener {
     }
 
     private void rise(Pending at, Turn own) {
-        Turn next = running.followedBy(own.dueAt(Math.max(own.dueMillis(), running.dueMillis())));
-        if (!next.cut().equals(running.cut())) {
+        // A timer must not go by a guess, so it sees the latest of a table whose end after a gap is unknown.
+        Turn bounded = own.upTo().map(own::onlyTablesOf).orElse(own);
+        Turn next = running.followedBy(bounded.dueAt(Math.max(own.dueMillis(), running.dueMillis())));
+        if (!next.seesTheSameAs(running)) {
             running = next;
             Watermark before = at.before();
             if (before != null) {

@@ -206,7 +206,7 @@ public final class RangeTurns {
             return new Turn(floor.dueMillis(), TableCut.NONE);
         }
         Turn step = steps.turnFor(atMillis).or(steps::first).orElse(Turn.NONE);
-        return step.seeingAtLeast(floor.cut()).dueAt(Math.max(step.dueMillis(), floor.dueMillis()));
+        return floor.raisedTo(step).onlyTablesOf(step.cut());
     }
 
     /** See {@link SentTurns#waitOf}. */

@@ -170,7 +170,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
     boolean admitsTimer() {
         boolean have = true;
         for (int i = 0; i < copies.size() && !steps.last().cut().tables().isEmpty(); i++) {
-            have &= copies.get(i).covers(steps.last().cut(), lastStepNanos);
+            have &= copies.get(i).covers(steps.last().latestCut(), lastStepNanos);
         }
         return have;
     }

@@ -117,7 +117,7 @@ public final class TurnSteps {
             Turn raised = before.turn().followedBy(step.turn());
             if (raised.equals(before.turn())) {
                 steps.remove(i);
-            } else if (raised.cut().equals(before.turn().cut()) && before.watermark() >= toldWatermark) {
+            } else if (raised.seesTheSameAs(before.turn()) && before.watermark() >= toldWatermark) {
                 steps.set(i - 1, new TurnStep(before.watermark(), raised));
                 steps.remove(i);
             } else if (i > place && raised.equals(step.turn())) {

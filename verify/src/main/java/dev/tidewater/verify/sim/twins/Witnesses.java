@@ -6,10 +6,6 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.TreeSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Notes a twin's {@link Gaps}. Any controller that runs watches the inputs, and so do workers that have their ranges, so a gap needs both
@@ -24,9 +20,6 @@ final class Witnesses {
     /** How long it may take until the status shows what a disturbance has done to the workers. */
     private static final long NOTICED_WITHIN_MILLIS = 4_000;
 
-    /** A controller that starts watches only once some controller leads. That must not take longer than this. */
-    private static final long LEADER_WITHIN_MILLIS = 8_000;
-
     private record Life(int number, long sinceMillis) {}
 
     private final Twin twin;
@@ -35,11 +28,6 @@ final class Witnesses {
     private int disturbancesOfWorkers;
     private long disturbedUntilMillis;
     private boolean areWorkersSettled;
-    private @Nullable JobStatus lastStatus;
-
-    /** When a leader has answered. */
-    private final NavigableSet<Long> answerMillis = new TreeSet<>();
-
     private boolean hasLatestLevel;
 
     Witnesses(Twin twin) {
@@ -50,10 +38,6 @@ final class Witnesses {
     void follow() {
         long nowMillis = twin.nowMillis();
         JobStatus status = twin.operator.status().orElse(null);
-        if (status != null && !status.equals(lastStatus)) {
-            lastStatus = status;
-            answerMillis.add(nowMillis);
-        }
         if (status != null) {
             areWorkersSettled |= disturbancesOfWorkers == 0
                     && nowMillis > disturbedUntilMillis + NOTICED_WITHIN_MILLIS
@@ -106,11 +90,8 @@ final class Witnesses {
     private boolean hasStarted(Machine machine, long nowMillis) {
         Life life = lives.merge(
                 machine, new Life(machine.lives(), nowMillis), (old, now) -> old.number() == now.number() ? old : now);
-        long ledSinceMillis = Math.min(
-                Objects.requireNonNullElse(answerMillis.higher(life.sinceMillis() + POLL_MILLIS), Long.MAX_VALUE),
-                life.sinceMillis() + LEADER_WITHIN_MILLIS);
         return machine.alive()
                 && absences.getOrDefault(machine, 0) == 0
-                && nowMillis >= Math.max(ledSinceMillis, life.sinceMillis() + START_MILLIS);
+                && nowMillis >= life.sinceMillis() + START_MILLIS;
     }
 }
