@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>If a {@link Hold} keeps the range from its turn, it waits for that.
  *   <li>If a call blocks the range, or the call whose turn it is has been parked, it waits for that.
+ *   <li>A call that has been parked keeps its turn, whatever has fallen due meanwhile.
  *   <li>If a timer is due before the next event, by the watermark or by its {@link DueTimes}, that fires once the {@link Gate} admits it.
  *   <li>If an event is queued, it runs once the gate admits it. Events go in the order of the input.
  * </ol>
@@ -86,7 +87,8 @@ public final class Sequencer {
         if (last != Next.Call.TIMER || timers == null) {
             throw new IllegalStateException(input.range() + " was asked for a timer when its answer was " + last);
         }
-        return timers.firstDue(calls.watermark(), times, eventHash());
+        KeyedTimer started = calls.startedTimer();
+        return started != null ? Optional.of(started) : timers.firstDue(calls.watermark(), times, eventHash());
     }
 
     /** Whether an empty {@link #dueTimer} means that timers are being loaded. */
@@ -109,7 +111,8 @@ public final class Sequencer {
         if (reason != null) {
             return Next.Waiting.of(reason);
         }
-        if (timers != null && mayTimerBeFirst(timers)) {
+        boolean mayBeDue = timers != null && mayTimerBeFirst(timers);
+        if (mayBeDue ? !calls.hasStartedEvent() : calls.startedTimer() != null) {
             return gate.admitsTimer() ? Next.Call.TIMER : Next.Waiting.of(Wait.TABLE);
         }
         if (input.isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.order;
 
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.time.KeyedTimer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,13 @@ public interface StartedCalls {
     /** What the call whose turn it is waits for, or null if it does not wait. */
     @Nullable
     Wait headWaitsFor();
+
+    /** The timer whose turn it is, if its call has been parked since it began. */
+    @Nullable
+    KeyedTimer startedTimer();
+
+    /** The same for the event at the head of the input. */
+    boolean hasStartedEvent();
 
     /** Event-time timers up to this go before the next event. */
     long watermark();

@@ -130,6 +130,16 @@ final class CallWindow implements StartedCalls {
         return head.outcome instanceof Outcome.Asks ? Wait.SERVICE : Wait.STATE;
     }
 
+    @Override
+    public @Nullable KeyedTimer startedTimer() {
+        return head != null && head.work instanceof OfTimer ofTimer ? ofTimer.timer() : null;
+    }
+
+    @Override
+    public boolean hasStartedEvent() {
+        return head != null && head.work instanceof PendingCall.OfEvent;
+    }
+
     /** The head, if it has been going from one wait to the next for longer than a call should take. */
     Optional<LoopingCall> looping() {
         if (head == null
@@ -159,6 +169,7 @@ final class CallWindow implements StartedCalls {
     /** The outcome of the event at the head of the input. Unless it waits, {@link #endTurn} or {@link #onBlocked} follows. */
     Outcome runEvent(KeyHandle key, DueTimes times, boolean hot) {
         PendingCall pending = calls.ofNextEvent();
+        requireNoOtherHead(pending);
         if (pending != null) {
             return takeTurn(pending, hot);
         }
@@ -179,6 +190,7 @@ final class CallWindow implements StartedCalls {
     /** The same for the first timer that is due. */
     Outcome fire(KeyHandle key, KeyedTimer due, DueTimes times) {
         PendingCall pending = calls.of(due);
+        requireNoOtherHead(pending);
         boolean wasStarted = pending != null && pending.phase != Phase.IDLE;
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
         long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, due, times);
@@ -278,6 +290,13 @@ final class CallWindow implements StartedCalls {
     void close() {
         calls.all().forEach(this::discard);
         calls.forgetLastEventRank();
+    }
+
+    /** Its caller would take that one's writes and outputs for this call's. */
+    private void requireNoOtherHead(@Nullable PendingCall next) {
+        if (head != null && head != next) {
+            throw new IllegalStateException(input.range() + " made a call while " + runner.siteOf(head) + " had its turn");
+        }
     }
 
     private Outcome takeTurn(PendingCall pending, boolean hot) {

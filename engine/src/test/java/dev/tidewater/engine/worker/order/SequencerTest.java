@@ -51,6 +51,10 @@ class SequencerTest {
         @Nullable
         DueTimes fixed;
 
+        @Nullable
+        KeyedTimer startedTimer;
+
+        boolean hasStartedEvent;
         boolean areTablesReady = true;
         boolean areTimersLoading;
 
@@ -96,6 +100,16 @@ class SequencerTest {
         @Override
         public @Nullable Wait headWaitsFor() {
             return parkedFor;
+        }
+
+        @Override
+        public @Nullable KeyedTimer startedTimer() {
+            return startedTimer;
+        }
+
+        @Override
+        public boolean hasStartedEvent() {
+            return hasStartedEvent;
         }
 
         @Override
@@ -288,6 +302,21 @@ class SequencerTest {
         assertThat(status()).contains(Wait.TABLE);
         around.areTablesReady = true;
         assertThat(turn()).containsExactly("prompt", "event 0");
+    }
+
+    @Test
+    void aCallThatHasBeenParkedKeepsItsTurn() {
+        arrive(1);
+        around.prompt.add(now());
+        around.hasStartedEvent = true;
+
+        assertThat(sequencer.beginTurn()).isTrue();
+        assertThat(sequencer.next()).isEqualTo(Next.Call.EVENT);
+
+        around.hasStartedEvent = false;
+        around.startedTimer = new KeyedTimer(new byte[1], Timer.inProcessingTime(now() + 1));
+        assertThat(sequencer.next()).isEqualTo(Next.Call.TIMER);
+        assertThat(sequencer.dueTimer()).containsSame(around.startedTimer);
     }
 
     @Test

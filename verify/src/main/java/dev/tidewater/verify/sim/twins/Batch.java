@@ -95,7 +95,7 @@ final class Batch {
         }
         return items.stream().collect(Collectors.groupingBy(Item::key)).entrySet().stream()
                 .flatMap(ofKey -> apply(index, ofKey.getKey(), ofKey.getValue(), payments).stream())
-                .map(item -> step.waitsForTheWatermark() ? waitingForItsTurn(index, item) : item)
+                .map(item -> step.waitsForTheWatermark() && step != Step.REMINDER ? waitingForItsTurn(index, item) : item)
                 .toList();
     }
 
@@ -116,6 +116,7 @@ final class Batch {
                 windows(step, key, inTurn(items.stream()));
             case SESSION, SESSION_BY_TIMERS -> sessions(key, inTurn(items.stream()));
             case ERASED_WINDOW -> windows(step, key, withErasures(key, items));
+            case REMINDER -> Stream.concat(items.stream(), map(items, item -> reminderOf(index, item)).stream()).toList();
             case EXPIRING_STATE -> recall(items);
             case WATCHDOG -> {
                 boolean keptUp =
@@ -124,6 +125,11 @@ final class Batch {
                 yield items;
             }
         };
+    }
+
+    private Item reminderOf(int index, Item item) {
+        long millis = item.millis() + Step.GAP.toMillis();
+        return waitingForItsTurn(index, Item.onTime(item.key(), Step.reminded(item.text()), millis, item.source()));
     }
 
     /** A stage's watermark is its own partition's at the source. Further on it is the lowest of all that lead there. */

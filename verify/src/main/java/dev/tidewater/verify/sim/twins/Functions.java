@@ -58,6 +58,10 @@ final class Functions {
                 .inStage(stage -> stage.keeping(DUE, TOTAL).writing(Graph.SILENCES));
     }
 
+    static Flow<String, String> reminder(String name, KeyedFlow<String, String> flow) {
+        return flow.process(name, new Reminder());
+    }
+
     /** Replaces the key's one timer. */
     private static void postpone(Timer timer, Context context) {
         Long dueMillis = context.state(DUE).get();
@@ -106,6 +110,19 @@ final class Functions {
             out.accept(Step.total(Objects.requireNonNull(context.state(START).get()), totalIn(context)));
             context.state(START).clear();
             context.state(TOTAL).clear();
+        }
+    }
+
+    private record Reminder() implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String text, Context context, Consumer<String> out) {
+            context.timers().set(Timer.inEventTime(context.timestampMillis() + Step.GAP.toMillis()).tagged(text));
+            out.accept(text);
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            out.accept(Step.reminded(timer.tag()));
         }
     }
 

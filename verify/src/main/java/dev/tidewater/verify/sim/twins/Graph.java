@@ -166,6 +166,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             case WINDOW_BY_TIMERS -> Functions.windowByTimers(name, flow);
             case SESSION_BY_TIMERS -> Functions.sessionByTimers(name, flow);
             case EXPIRING_STATE -> Functions.expiringState(name, flow);
+            case REMINDER -> Functions.reminder(name, flow);
             case WATCHDOG -> Functions.watchdog(name, index, flow);
         };
     }

@@ -32,6 +32,7 @@ public record Recipe(
         return firstOf(
                 seed,
                 Optional.empty(),
+                List.of(),
                 recipe ->
                         wanted.stream().allMatch(recipe::has) && recipe.traits().noneMatch(Trait::isExempt));
     }
@@ -41,22 +42,23 @@ public record Recipe(
         return firstOf(
                 seed,
                 focus.aimedTroubles(),
+                focus.firstSteps(),
                 recipe -> focus.isIn(recipe) && recipe.traits().allMatch(it -> it == focus || !it.isExempt()));
     }
 
-    private static Recipe firstOf(long seed, Optional<Troubles.Kind> aimed, Predicate<Recipe> isWanted) {
+    private static Recipe firstOf(long seed, Optional<Troubles.Kind> aimed, List<Step> first, Predicate<Recipe> isWanted) {
         Dice dice = new Dice(~seed);
         Dice ofTroubles = new Dice(seed);
-        return Stream.generate(() -> drawAny(dice, aimed.orElseGet(() -> Troubles.Kind.draw(ofTroubles))))
+        return Stream.generate(() -> drawAny(dice, aimed.orElseGet(() -> Troubles.Kind.draw(ofTroubles)), first))
                 .filter(Recipe::isCoherent)
                 .filter(isWanted)
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static Recipe drawAny(Dice dice, Troubles.Kind troubles) {
+    private static Recipe drawAny(Dice dice, Troubles.Kind troubles, List<Step> first) {
         Recipe recipe = new Recipe(
-                Traffic.draw(dice), dice.chance(0.85), dice.chance(0.15), dice.chance(0.45), troubles, List.of());
+                Traffic.draw(dice), dice.chance(0.85), dice.chance(0.15), dice.chance(0.45), troubles, first);
         for (int left = dice.between(1, 4); left > 0 && !recipe.endsWithUpdates(); left--) {
             List<Step> possible = Stream.concat(
                             Stream.of(Step.values()),
@@ -122,7 +124,7 @@ public record Recipe(
         boolean isOrdered = true;
         for (Step step : steps) {
             isOrdered = switch (step) {
-                case REKEY, INTERVAL_JOIN -> false;
+                case REKEY, INTERVAL_JOIN, REMINDER -> false;
                 case JOIN_AS_OF -> isOrdered;
                 default -> isOrdered || step.waitsForTheWatermark();
             };
@@ -144,6 +146,7 @@ public record Recipe(
                 && (!traffic.hasBusyTariffs() || has(Step.BROADCAST_LOOKUP))
                 && (traffic.hasEventTime() || !(waitsForTheWatermark() || has(Step.EXPIRING_STATE)))
                 && (!traffic.hasLateRates() || has(Step.JOIN_AS_OF))
+                && !(traffic.allowsLateness() && has(Step.REMINDER))
                 && !(troubles == Troubles.Kind.WRONG_CLOCKS && has(Step.WATCHDOG))
                 && !(troubles.aimsAtTheGrowth() && (hasLateWorkers || traffic.growth() != Traffic.Growth.USES_DOUBLE))
                 && !(raisesLevel && traits().anyMatch(Trait::needsTheLatestLevel));
@@ -152,6 +155,7 @@ public record Recipe(
     private boolean canGoOnWith(Step step) {
         boolean allowsLateness = traffic.allowsLateness();
         return switch (step) {
+            case REMINDER -> false;
             case REKEY -> !has(Step.REKEY);
             case JOIN_AS_OF, UPDATING_WINDOW, ERASED_WINDOW, UNMERGED_WINDOW -> true;
             // A re-key has no stage of its own. An answer to order-join would also hold for a lookup in its stage.

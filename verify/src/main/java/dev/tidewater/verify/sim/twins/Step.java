@@ -31,7 +31,9 @@ public enum Step {
     /** A function that reads and writes a value and a map, which both have a time to live in event time. */
     EXPIRING_STATE,
     /** A function that passes its records on, and reports a key that falls silent by a timer in processing time. */
-    WATCHDOG;
+    WATCHDOG,
+    /** A function that passes each record on at once, and again by a timer in event time. Only a recipe that is drawn for it has it. */
+    REMINDER;
 
     static final String NO_ROW = "none";
     static final Duration WINDOW = Duration.ofSeconds(2);
@@ -77,6 +79,10 @@ public enum Step {
     /** Its result depends on the order of all the key's records. */
     static String reduced(String soFar, String text) {
         return text + "^" + amountOf(soFar);
+    }
+
+    static String reminded(String text) {
+        return text + "@again";
     }
 
     static String flagged(String text, boolean isLate) {

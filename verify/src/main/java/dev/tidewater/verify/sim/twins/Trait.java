@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim.twins;
 
 import dev.tidewater.verify.sim.twins.Traffic.Growth;
 import dev.tidewater.verify.sim.twins.Traffic.Senders;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -34,7 +35,8 @@ public enum Trait {
     LOST_TICKS,
     PAUSED_LEADER_AT_THE_GROWTH,
     GROWTH_IN_TWO_STEPS,
-    TURNS_AFTER_A_RAISE;
+    TURNS_AFTER_A_RAISE,
+    EVENTS_AND_TIMERS_AFTER_A_GROWTH;
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
@@ -43,7 +45,7 @@ public enum Trait {
     public Optional<String> openBug() {
         return Optional.ofNullable(
                 switch (this) {
-                    case LOOKUP_BY_A_TIMER -> "KN4b";
+                    case EVENTS_AND_TIMERS_AFTER_A_GROWTH -> "KN4c";
 
                     default -> null;
                 });
@@ -74,6 +76,11 @@ public enum Trait {
             case GROWTH_IN_TWO_STEPS -> Optional.of(Troubles.Kind.GROWTH_IN_TWO_STEPS);
             default -> Optional.empty();
         };
+    }
+
+    /** The same for the steps with which it begins. */
+    List<Step> firstSteps() {
+        return this == EVENTS_AND_TIMERS_AFTER_A_GROWTH ? List.of(Step.REMINDER) : List.of();
     }
 
     boolean isIn(Recipe recipe) {
@@ -124,6 +131,8 @@ public enum Trait {
                         && !recipe.hasLateWorkers()
                         && traffic.growth() == Growth.NONE
                         && LOOKUP_BEHIND_A_KEY_BY.isIn(recipe);
+            case EVENTS_AND_TIMERS_AFTER_A_GROWTH ->
+                recipe.has(Step.REMINDER) && traffic.growsUses() && traffic.hasBusyTariffs();
             case LOST_TICKS -> recipe.troubles() == Troubles.Kind.LOST_TICKS;
             case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && recipe.goesByArrival();
         };
