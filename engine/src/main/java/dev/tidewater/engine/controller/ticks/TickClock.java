@@ -70,8 +70,8 @@ final class TickClock {
     /** Sets a clock that nobody has set yet, to where it would be had it run since a tick was written. A slow answer would widen every window. */
     void recall(Tick last, ClockGap toBrokers, long askedNanos) {
         if (read().isEmpty() && !toBrokers.equals(ClockGap.UNKNOWN) && isPrompt(askedNanos)) {
-            long millis = loop.wallMillis() + toBrokers.leastMillis() + last.clockAheadMillis();
-            answer = new Answer(millis, askedNanos, loop.nanos(), false);
+            long jobMillis = loop.wallMillis() + toBrokers.leastMillis() + last.clockAheadMillis();
+            answer = new Answer(jobMillis, askedNanos, loop.nanos(), false);
         }
     }
 
