@@ -111,7 +111,10 @@ final class ExportedRanges implements StartPositions {
                 .stoppingBefore(futureRecordsOf(line))
                 .noting(notesOf(line));
         parts.computeIfAbsent(range.partition(), _ -> new ArrayList<>())
-                .add(isRewound ? part : ExportedPast.readLoad(line, part).confirmedAt(ExportedPast.readConfirmation(line)));
+                .add(
+                        isRewound
+                                ? part
+                                : ExportedPast.readLoad(line, part).confirmedAt(ExportedPast.readConfirmation(line)));
     }
 
     @Override

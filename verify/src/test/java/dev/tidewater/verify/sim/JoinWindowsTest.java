@@ -88,7 +88,8 @@ class JoinWindowsTest extends StagedPrices {
     void andAfterARestoreOntoMorePartitions() {
         String key = IntStream.range(0, 10)
                 .mapToObj(number -> "key" + number)
-                .filter(each -> Keys.partition(Partitioner.MURMUR2, Codecs.STRING.encode(each), 0, each.length(), 2) == 0)
+                .filter(each ->
+                        Keys.partition(Partitioner.MURMUR2, Codecs.STRING.encode(each), 0, each.length(), 2) == 0)
                 .findFirst()
                 .orElseThrow();
         goBy(JoinOrder.ARRIVAL);

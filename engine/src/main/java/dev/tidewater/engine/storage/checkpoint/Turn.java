@@ -34,7 +34,8 @@ public record Turn(
 
     /** Whether its calls see, or may see, a change that the other's do not. */
     public boolean seesMoreThan(Turn other) {
-        return !other.cut.includes(cut) || (upTo.isPresent() && !other.latestCut().includes(latestCut()));
+        return !other.cut.includes(cut)
+                || (upTo.isPresent() && !other.latestCut().includes(latestCut()));
     }
 
     public boolean seesTheSameAs(Turn other) {
@@ -58,7 +59,9 @@ public record Turn(
             return this;
         }
         TableCut least = other.cut.laterOf(cut);
-        TableCut most = upTo.isEmpty() && other.upTo.isEmpty() ? least : other.latestCut().laterOf(latestCut());
+        TableCut most = upTo.isEmpty() && other.upTo.isEmpty()
+                ? least
+                : other.latestCut().laterOf(latestCut());
         return between(Math.max(dueMillis, other.dueMillis), least, most);
     }
 

@@ -167,7 +167,8 @@ final class Batch {
         Recipe earlier = recipe.before(index);
         boolean isDirect = !earlier.has(Step.REKEY) && !earlier.waitsForTheWatermark();
         return map(items, item -> {
-            RowRules.Permitted permitted = rules.forLookup(tariffs, item.cause(), isDirect, earlier.waitsForTheWatermark());
+            RowRules.Permitted permitted =
+                    rules.forLookup(tariffs, item.cause(), isDirect, earlier.waitsForTheWatermark());
             boolean hasChoice = permitted.least() < permitted.most();
             coverage.reached(hasChoice ? TwinSituation.LOOKUP_WITH_A_CHOICE : TwinSituation.LOOKUP_WITH_ONE_RIGHT_ROW);
             history.gaps().around(item.source()).ifPresent(_ -> coverage.reached(TwinSituation.LOOKUP_IN_A_GAP));
