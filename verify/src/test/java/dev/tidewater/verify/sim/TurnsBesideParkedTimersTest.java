@@ -6,6 +6,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Behind a {@code keyBy}, one key's timer in processing time is nearly always waiting for a service, while records wait for their turns. */
 class TurnsBesideParkedTimersTest extends StagedPrices {
-    private static final Service<Long, Long> POLL = Service.of("poll", millis -> millis);
+    private static final Service<Long, Long> POLL = Service.<Long, Long>of("poll", millis -> millis).withTimeout(Duration.ofMillis(100));
 
     private record Polling() implements ProcessFunction<String, String, String> {
         @Override
@@ -30,7 +31,11 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
 
         @Override
         public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
-            var _ = context.call(POLL, timer.atMillis());
+            try {
+                var _ = context.call(POLL, timer.atMillis());
+            } catch (ServiceException _) {
+                // Only the wait matters.
+            }
             pollAgain(context);
         }
 
@@ -51,7 +56,6 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
 
     @Test
     void aTurnThatFallsDueMeanwhileLosesNoRecord() {
-        new SteadyServices(cluster).answerAfter(Duration.ofMillis(20));
         startOneWorker();
         write(INPUT, "key", "poll", 0);
         for (int price = 2; price <= 20; price++) {
@@ -61,6 +65,6 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
         pass(10);
 
         assertThat(problems()).isEmpty();
-        assertThat(counts()).isEqualTo(LongStream.rangeClosed(2, 20).boxed().toList());
+        assertThat(counts()).isEqualTo(LongStream.rangeClosed(1, 20).boxed().toList());
     }
 }

@@ -67,6 +67,10 @@ public final class Ticker {
     /** By topic and by its number of partitions, the ends that came with the last denial that it had more. */
     private final Map<String, TreeMap<Integer, TopicEnds>> denied = new TreeMap<>();
 
+    /** See {@link Tick#writer}. */
+    private final long life;
+
+    private long ticks;
     private List<JobTopology.Input> logged = List.of();
     private String instance = "";
     private Recall recall = Recall.DONE;
@@ -79,6 +83,7 @@ public final class Ticker {
     public Ticker(
             Ports ports, Settings settings, Topics topics, Job job, RpcEndpoint exchange, List<Address> controllers) {
         this.ports = ports;
+        this.life = ports.random().nextLong();
         this.topics = topics;
         this.exchange = exchange;
         this.controllers = controllers;
@@ -217,7 +222,7 @@ public final class Ticker {
         }
         isAskingBrokers = true;
         writer.readLast(
-                last -> askBrokers(last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0))),
+                last -> askBrokers(last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0, 0, 0))),
                 () -> isAskingBrokers = false);
     }
 
@@ -248,7 +253,7 @@ public final class Ticker {
         troubleMillis = isAnswered || wasAnswered ? troubleMillis : answeredMillis;
         wasAnswered = isAnswered;
         long clockAheadMillis = now.get().earliestMillis() - latestTimeOfDay();
-        writer.write(new Tick(instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis));
+        writer.write(new Tick(instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis, life, ++ticks));
     }
 
     /** After a suspension both the clock and what is known of the brokers' time are behind, and only the machine's own time of day shows it. */

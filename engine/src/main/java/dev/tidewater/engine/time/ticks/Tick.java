@@ -21,6 +21,8 @@ import java.util.Optional;
  * @param cut the ends of the broadcast tables, which were asked for only when those of the inputs had been found
  * @param clockAheadMillis by how much that clock was ahead of the brokers' time of day. Where that has changed since, the clock may have leapt
  * @param troubleMillis when its controller last found that Kafka did not answer for some input; or 0
+ * @param writer is drawn by chance for each life of a controller, and is 0 if it is not known
+ * @param number rises from each of that writer's ticks to the next, which it begins only when the last is complete
  */
 public record Tick(
         @Field(1) String instance,
@@ -29,7 +31,9 @@ public record Tick(
         @Field(4) List<TopicEnds> inputs,
         @Field(5) TableCut cut,
         @Field(value = 6, optional = true) long clockAheadMillis,
-        @Field(value = 7, optional = true) long troubleMillis) {
+        @Field(value = 7, optional = true) long troubleMillis,
+        @Field(value = 1080, optional = true) long writer,
+        @Field(value = 1081, optional = true) long number) {
 
     public static final WireFormat<Tick> FORMAT = new WireFormat<>(Tick.class, 1);
 
@@ -63,6 +67,11 @@ public record Tick(
                 .orElseThrow()
                 .offsets()
                 .get(partition.index());
+    }
+
+    /** Whether nothing was asked for it until all of another had been answered. No clock has a part in that. */
+    public boolean follows(Tick other) {
+        return writer != 0 && writer == other.writer && number > other.number;
     }
 
     public boolean hasSameEnds(Tick other) {

@@ -9,14 +9,21 @@ import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.SteppedTime;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.worker.input.Arrivals;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. After two growths, several of those can read one partition. */
-final class InputTurns implements TurnSource {
+final class InputTurns implements TurnSource, Arrivals {
     private final List<PartitionTurns> sources;
     private final ConfirmedEnds ends;
     private final WindowCuts cuts;
+    private final TurnSteps steps;
+    private final BooleanSupplier areGiven;
 
     /** The progress, by the watermark that the sources had when they made it. */
     private final SteppedTime progress = new SteppedTime();
@@ -24,6 +31,8 @@ final class InputTurns implements TurnSource {
     InputTurns(
             List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
         this.cuts = cuts;
+        this.steps = steps;
+        this.areGiven = areGiven;
         this.ends = ends;
         this.sources = queues.stream()
                 .map(queue -> {
@@ -79,6 +88,42 @@ final class InputTurns implements TurnSource {
         }
         progress.add(watermark, ends.deliveredMillisIfPast(dueMillis));
         return progress.advanceTo(mark);
+    }
+
+    @Override
+    public boolean areRecorded() {
+        return areGiven.getAsBoolean() && ends.windows().areRecorded();
+    }
+
+    @Override
+    public @Nullable RecordWindow windowOf(InputQueue source, InputBatch batch, int index) {
+        return turnsOf(source).advanceThrough(batch.records().offsets()[index])
+                ? ends.windows().find(batch.partition(), batch.records(), index)
+                : null;
+    }
+
+    @Override
+    public long endOfWindowAt(InputQueue source, long offset) {
+        return ends.windows().endOfWindowAt(source.range().partition(), offset);
+    }
+
+    @Override
+    public long unreadAfterMillis(InputQueue source) {
+        return turnsOf(source).advanceThrough(source.readOffset() - 1) ? ends.unreadAfterMillis(source) : WatermarkRule.NONE;
+    }
+
+    @Override
+    public Optional<Boolean> surelyPrecedes(InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks) {
+        return ends.windows().surelyPrecedes(batch, index, other.range().partition(), otherOffset, readsTicks);
+    }
+
+    @Override
+    public long watermarkWithin(TableCut cut, long dueMillis) {
+        return Math.min(knownWatermark(), Math.max(steps.watermarkWithin(cut), steps.watermarkBefore(dueMillis)));
+    }
+
+    private PartitionTurns turnsOf(InputQueue source) {
+        return sources.stream().filter(turns -> turns.isOf(source)).findAny().orElseThrow();
     }
 
     long aheadMillis() {

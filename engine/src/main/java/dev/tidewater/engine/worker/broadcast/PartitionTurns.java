@@ -106,6 +106,10 @@ final class PartitionTurns implements ReadListener {
         return partition;
     }
 
+    boolean isOf(InputQueue source) {
+        return queue == source;
+    }
+
     boolean hasQueued(Records records, int index) {
         return queue.hasQueued(records, index);
     }

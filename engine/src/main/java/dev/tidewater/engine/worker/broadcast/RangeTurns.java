@@ -15,6 +15,7 @@ import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.input.Arrivals;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
@@ -134,6 +135,11 @@ public final class RangeTurns {
     /** Empty unless the range reads an internal topic. */
     public Optional<TurnOrder> order() {
         return Optional.ofNullable(sent);
+    }
+
+    /** Empty unless the range reads one of the job's inputs, and has event time. */
+    public Optional<Arrivals> arrivals() {
+        return hasEventTime && source instanceof InputTurns input ? Optional.of(input) : Optional.empty();
     }
 
     public boolean holdsRecords() {

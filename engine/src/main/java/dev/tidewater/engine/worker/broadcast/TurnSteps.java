@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import java.util.ArrayList;
@@ -75,6 +76,12 @@ public final class TurnSteps {
     long watermarkBefore(long dueMillis) {
         int earlier = countDueBefore(dueMillis);
         return earlier == steps.size() ? Long.MAX_VALUE : steps.get(earlier).watermark();
+    }
+
+    /** The highest watermark that needs no change beyond a cut. */
+    long watermarkWithin(TableCut cut) {
+        int within = PartitionChanges.countWhile(steps, step -> cut.includes(step.turn().latestCut()));
+        return within == steps.size() ? Long.MAX_VALUE : steps.get(within).watermark();
     }
 
     /** The last time at which a turn may be due that the same watermark comes before. */

@@ -322,6 +322,7 @@ public final class InputFetcher {
                     InputBudget.Loan loan = budget.lendForBacklog(queue, now);
                     read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
                 } else if (queue.nextRecordBytes() > readBytes) {
+                    queue.largeRecordOffset = queue.readOffset();
                     // A range that cannot get to the record at once would only keep others waiting.
                     if (queue.hasStarted() && queue.isEmpty() && queue.readOffset() < queue.clearedUntil) {
                         queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;

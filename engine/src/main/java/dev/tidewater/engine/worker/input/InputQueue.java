@@ -70,6 +70,10 @@ public final class InputQueue implements RangeInput {
             this.untilOffset = untilOffset;
         }
 
+        long offsetOf(int record) {
+            return batch.records().offsets()[indices[record]];
+        }
+
         /** The watermark after one of them, unless it is known not to raise that. */
         @Nullable
         Watermark raisedBy(int record) {
@@ -130,6 +134,9 @@ public final class InputQueue implements RangeInput {
     /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
     private boolean heldBack;
 
+    /** The offset of a record that its watermark's rule has last refused to pass. */
+    private long refusedOffset = Long.MIN_VALUE;
+
     /** The mean size of the records in the last answer, if that found the queue empty and was taken whole. Otherwise it is 0. */
     int awaitedRecordBytes;
 
@@ -155,6 +162,9 @@ public final class InputQueue implements RangeInput {
 
     /** Where its partition ended when last asked, while no read could tell. */
     long watchedEnd = UNSEEN;
+
+    /** Where it last stood before a record that needs more room than its share. */
+    long largeRecordOffset = Long.MIN_VALUE;
 
     /** Its place in the line for room for a large record, or 0. */
     long loanTicket;
@@ -628,6 +638,13 @@ public final class InputQueue implements RangeInput {
         return Math.max(endOffset, readOffset) - readOffset;
     }
 
+    /** Whether it cannot read on for a reason that a range which keeps up has too, or until its range's other sources have. */
+    boolean standsStill() {
+        boolean awaitsOthers = (awaitsFloor && readOffset >= pauseOffset)
+                || (readOffset == largeRecordOffset && (loanTicket != 0 || readOffset >= clearedUntil));
+        return heldBack || readOffset == refusedOffset || awaitsOthers;
+    }
+
     /** Until it has seen the end of its partition, it may be. */
     boolean isBehind() {
         return readOffset < endOffset || endOffset == UNSEEN;
@@ -778,6 +795,7 @@ public final class InputQueue implements RangeInput {
                 after = whole && !PreloadOffsets.contains(offset) ? clock.after(records, i) : WatermarkRule.NONE;
             }
             if (after == WatermarkRule.HOLD) {
+                refusedOffset = offset;
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;
@@ -788,6 +806,7 @@ public final class InputQueue implements RangeInput {
             // Before the cut, what it has from its range must not lengthen a step or hide a leap.
             Watermark measuredFrom = awaitsFloor && readOfPartition != null ? readOfPartition : before;
             if (offset >= readOffset && clock.questions(measuredFrom, after, records, i, keepingUp.hasMet(offset))) {
+                refusedOffset = offset;
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;

@@ -20,7 +20,9 @@ import dev.tidewater.engine.time.Watermark;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -33,11 +35,21 @@ import java.util.stream.Stream;
  * The input of a range that has several sources, since its topic has gained partitions. It gives their batches turns, as the
  * {@link GenerationGate}s allow. Records stay in their sources' queues until they are processed, so a commit has an exact prefix of each.
  *
+ * <p>A range with timers on the way to a broadcast lookup gives turns to parts of batches instead, in their {@link CutOrder}.
+ *
  * <p>The watermark is the lowest of the sources' own. It is fixed for a batch when that gets its turn, since calls may begin ahead of theirs.
  */
 public final class MergedInput implements RangeInput {
-    /** @param watermark the one that all its records have */
-    private record Turn(SourceQueue source, InputQueue.Share share, long firstRank, Watermark watermark) {}
+    /**
+     * The records of a share from one place until just before another.
+     *
+     * @param watermark the one that all of them have
+     */
+    private record Turn(SourceQueue source, InputQueue.Share share, int from, int until, long firstRank, Watermark watermark) {
+        long rankOf(int place) {
+            return firstRank + place - from;
+        }
+    }
 
     private final InputFetcher fetcher;
 
@@ -51,6 +63,7 @@ public final class MergedInput implements RangeInput {
 
     private final Deque<Turn> turns = new ArrayDeque<>();
     private long nextRank;
+    private @Nullable CutOrder order;
 
     /** The watermark after the last turn. */
     private Watermark frontier;
@@ -87,11 +100,19 @@ public final class MergedInput implements RangeInput {
                 .queue;
     }
 
+    public void orderBy(Arrivals arrivals) {
+        order = new CutOrder(
+                sources.stream().sorted(Comparator.comparingInt(each -> each.source.generation())).toList(), arrivals);
+    }
+
     /** Takes back every turn. The caller starts each queue again at its position. */
     public void forgetTurns() {
         frontier = lazyWatermark();
         turns.clear();
-        sources.forEach(source -> source.admitted = 0);
+        sources.forEach(source -> {
+ source.admitted = 0;
+ source.admittedOfNext = 0;
+});
         gates.forEach(GenerationGate::shut);
     }
 
@@ -112,12 +133,28 @@ public final class MergedInput implements RangeInput {
         if (!passages.isEmpty()) {
             passCuts();
         }
+        if (order != null && order.isInUse()) {
+            admitIn(order);
+            return;
+        }
         admit(sources.getFirst());
         for (GenerationGate gate : gates) {
             gate.advance();
             gate.sources().forEach(this::admit);
         }
-        raiseFrontier();
+        raiseFrontier(Long.MAX_VALUE);
+    }
+
+    private void admitIn(CutOrder byCuts) {
+        CutOrder.Run next;
+        do {
+            gates.forEach(GenerationGate::advance);
+            next = byCuts.takeNext();
+            raiseFrontier(byCuts.watermarkLimit());
+            if (next != null) {
+                giveTurn(next.source(), next.share(), next.until());
+            }
+        } while (next != null);
     }
 
     private void passCuts() {
@@ -144,15 +181,20 @@ public final class MergedInput implements RangeInput {
         for (InputQueue.Share next = source.next();
                 next != null && next.untilOffset <= source.queue.clearedUntil;
                 next = source.next()) {
-            raiseFrontier();
-            turns.add(new Turn(source, next, nextRank, frontier));
-            nextRank += next.count;
-            source.admitted++;
+            raiseFrontier(Long.MAX_VALUE);
+            giveTurn(source, next, next.count);
         }
     }
 
-    private void raiseFrontier() {
-        long lowest = Long.MAX_VALUE;
+    private void giveTurn(SourceQueue source, InputQueue.Share share, int until) {
+        turns.add(new Turn(source, share, source.admittedOfNext, until, nextRank, frontier));
+        nextRank += until - source.admittedOfNext;
+        source.admitted += until == share.count ? 1 : 0;
+        source.admittedOfNext = until == share.count ? 0 : until;
+    }
+
+    private void raiseFrontier(long limit) {
+        long lowest = limit;
         for (SourceQueue source : sources) {
             lowest = Math.min(lowest, source.watermark());
         }
@@ -176,7 +218,7 @@ public final class MergedInput implements RangeInput {
 
     @Override
     public long headRank() {
-        return turns.getFirst().firstRank + turns.getFirst().share.taken;
+        return turns.getFirst().rankOf(turns.getFirst().share.taken);
     }
 
     @Override
@@ -188,8 +230,10 @@ public final class MergedInput implements RangeInput {
     public void removeHead() {
         Turn head = turns.getFirst();
         head.source.queue.removeHead();
-        if (head.share.taken == head.share.count) {
+        if (head.share.taken == head.until) {
             turns.removeFirst();
+        }
+        if (head.share.taken == head.share.count) {
             head.source.admitted--;
         }
     }
@@ -199,15 +243,15 @@ public final class MergedInput implements RangeInput {
         for (Turn turn : turns) {
             InputQueue.Share share = turn.share;
             share.seen = Math.max(share.seen, share.taken);
-            if (share.seen < share.count && !isReady.test(share.batch)) {
+            if (share.seen < turn.until && !isReady.test(share.batch)) {
                 return;
             }
-            while (share.seen < share.count) {
+            while (share.seen < turn.until) {
                 int next = share.seen++;
                 if (!lookout.see(
                         share.batch,
                         share.indices[next],
-                        turn.firstRank + next,
+                        turn.rankOf(next),
                         turn.watermark,
                         share.awaitsJudgement(next))) {
                     return;
@@ -231,7 +275,7 @@ public final class MergedInput implements RangeInput {
         for (Turn turn : turns) {
             InputQueue.Share share = turn.share;
             int found = share.batch.records().equals(records)
-                    ? Arrays.binarySearch(share.indices, 0, share.count, index)
+                    ? Arrays.binarySearch(share.indices, turn.from, turn.until, index)
                     : -1;
             if (found >= 0) {
                 Watermark before = share.before == null ? ofRange : share.before[found];

@@ -14,6 +14,9 @@ final class SourceQueue {
     /** How many of its queue's batches have turns. */
     int admitted;
 
+    /** How many records of the batch after those have. */
+    int admittedOfNext;
+
     /** Absent for the home partition, and until a source that was added without a cut has first been committed with one. */
     Optional<SourceFloor> floor = Optional.empty();
 
@@ -41,7 +44,7 @@ final class SourceQueue {
                 .map(it -> it.advancedTo(queue.position(), queue.watermarkOfPartition()));
     }
 
-    /** The first batch with no turn. */
+    /** The first batch with a record that has no turn. */
     InputQueue.@Nullable Share next() {
         if (admitted == queue.shares().size()) {
             return null;
@@ -56,13 +59,13 @@ final class SourceQueue {
     /** Every record of the range before this offset has a turn, or has had it. */
     long admittedUntil() {
         InputQueue.Share next = next();
-        return next == null ? queue.readOffset() : next.batch.records().offsets()[next.indices[0]];
+        return next == null ? queue.readOffset() : next.offsetOf(admittedOfNext);
     }
 
     /** The source's own watermark at that offset. */
     long watermark() {
         InputQueue.Share next = next();
-        return next == null || next.before == null ? queue.readWatermark() : next.before[0].millis();
+        return next == null || next.before == null ? queue.readWatermark() : next.before[admittedOfNext].millis();
     }
 
     /** Whether it has come upon a record of the range, or one too large to look at, that ends beyond an offset. */

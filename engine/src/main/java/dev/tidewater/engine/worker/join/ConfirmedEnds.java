@@ -135,6 +135,16 @@ public final class ConfirmedEnds implements InputProgress {
         return Math.min(Math.max(reachedMillis(), millis), wantedMillis);
     }
 
+    /** What one of its sources has yet to read was acknowledged after this time. */
+    public long unreadAfterMillis(InputQueue input) {
+        for (Source each : sources) {
+            if (each.input == input) {
+                return each.ends.at(input.readOffset());
+            }
+        }
+        throw new IllegalArgumentException(input.range() + " is no source of this range");
+    }
+
     Stamper stamperOf(Records records, int index) {
         return stamperOf(records, index, timeOfDayAt(sentAfterMillis()), timeOfDay.nowMillis(), WatermarkRule.NONE);
     }

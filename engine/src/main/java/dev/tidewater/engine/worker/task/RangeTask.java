@@ -461,6 +461,9 @@ public final class RangeTask implements Participant {
                         taskContext.inputs().layout(),
                         queues,
                         progress);
+        if (merged != null && lookups != null && taskContext.stages().layout().hasTimers(range().partition())) {
+            lookups.turns().arrivals().ifPresent(merged::orderBy);
+        }
         InputClock clock = InputTime.newClock(taskContext, queues);
         startSources(
                 start,

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,31 @@ public final class RecordWindows {
     /** For a record that has been read and is no longer at hand. If it lies before the position, it must have been {@linkplain #keepFrom kept}. */
     public @Nullable RecordWindow find(int partition, long offset, int leaderEpoch) {
         return areRecorded() ? of(partition).find(offset, leaderEpoch, offset + 1) : null;
+    }
+
+    /** Where the records end that share the window of one which has been found. */
+    public long endOfWindowAt(int partition, long offset) {
+        return of(partition).endOfWindowAt(offset);
+    }
+
+    /**
+     * Whether Kafka had a record before it acknowledged any of another partition's from an offset on. The proof is that one node found the record,
+     * and only then asked for that partition's end. So it holds whatever the clocks say.
+     *
+     * @param readsTicks whether to look beyond what the range has seen itself
+     * @return empty while ticks are being read
+     */
+    public Optional<Boolean> surelyPrecedes(
+            InputBatch batch, int index, int otherPartition, long otherOffset, boolean readsTicks) {
+        SourceWindows own = of(batch.partition());
+        SourceWindows other = of(otherPartition);
+        long offset = batch.records().offsets()[index];
+        int leaderEpoch = batch.records().leaderEpoch();
+        boolean isSure = other.wasLackingAfter(otherOffset, own.firstSeen(offset, leaderEpoch));
+        return isSure || !readsTicks
+                ? Optional.of(isSure)
+                : Optional.ofNullable(own.ticksAfter(offset, leaderEpoch))
+                        .map(ticks -> ticks.stream().anyMatch(tick -> other.isLackingIn(otherOffset, tick)));
     }
 
     /** Has it remember what it knows of a source from this offset on, until it is given another. It always does from the position on. */

@@ -8,7 +8,10 @@ import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.time.ticks.Tick;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -42,6 +45,11 @@ final class SourceWindows {
     private long forgottenBefore = Long.MIN_VALUE;
     private long lastPage = TickSearch.FROM_THE_END;
     private boolean isSearching;
+
+    /** The last question to {@link #ticksAfter}, and its answer. */
+    private long followedOffset = Long.MIN_VALUE;
+
+    private @Nullable List<Tick> followers = List.of();
 
     /** @param inheritedMillis the records from the position on had not been acknowledged by this time, as others have confirmed */
     SourceWindows(
@@ -92,6 +100,39 @@ final class SourceWindows {
     long endOfWindowAt(long offset) {
         Span span = spanOf(offset);
         return span == null ? offset : span.untilOffset();
+    }
+
+    /** When this range first had a record whose window it has found. */
+    Reading firstSeen(long offset, int leaderEpoch) {
+        return ends.firstWith(offset, leaderEpoch).map(SeenEnds.End::answered).orElseGet(order::answered);
+    }
+
+    /** Whether this range has itself found that Kafka lacked all from an offset on, by a question that it asked after some instant. */
+    boolean wasLackingAfter(long offset, Reading instant) {
+        return ends.lastWithout(offset, Records.NO_EPOCH)
+                .filter(asked -> asked.moment().nanos() > instant.moment().nanos())
+                .isPresent();
+    }
+
+    /** The same by a tick. */
+    boolean isLackingIn(long offset, Tick tick) {
+        return tick.askedMillis() >= ticksCountFrom.applyAsLong(offset)
+                && tick.lacks(partition, offset, Records.NO_EPOCH);
+    }
+
+    /** Some ticks that were surely begun after Kafka had a record. It is null while they are being read. */
+    @Nullable
+    List<Tick> ticksAfter(long offset, int leaderEpoch) {
+        if (followedOffset != offset && followers != null) {
+            followedOffset = offset;
+            followers = null;
+            long fromMillis = ticksCountFrom.applyAsLong(offset);
+            TickSearch.findFollowers(order.ticks(), partition, offset, leaderEpoch, fromMillis, lastPage, found -> {
+                followers = found;
+                order.wake().run();
+            });
+        }
+        return followedOffset == offset ? followers : null;
     }
 
     private @Nullable Span spanOf(long offset) {

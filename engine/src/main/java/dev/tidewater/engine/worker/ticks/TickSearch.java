@@ -5,6 +5,7 @@ import dev.tidewater.engine.time.ticks.Tick;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Finds the ticks that were written around the arrival of one record. A partition's end rises along the topic, so it bisects by offsets and
@@ -63,6 +64,30 @@ final class TickSearch {
         } else {
             search.begin(fromPage);
         }
+    }
+
+    /** Finds the nearest ticks that {@linkplain Tick#follows follow} one with the record. They may be on the page after the first such. */
+    static void findFollowers(
+            TickPages pages,
+            Partition partition,
+            long offset,
+            int leaderEpoch,
+            long fromMillis,
+            long fromPage,
+            Consumer<List<Tick>> then) {
+        run(pages, partition, offset, leaderEpoch, fromMillis, fromPage, near -> {
+            List<Tick> having = near.ticks().stream()
+                    .filter(tick -> tick.has(partition, offset, leaderEpoch))
+                    .toList();
+            Consumer<List<Tick>> withNextPage = next -> then.accept(Stream.concat(near.ticks().stream(), next.stream())
+                    .filter(tick -> having.stream().anyMatch(tick::follows))
+                    .toList());
+            if (near.page() < pages.lastPage()) {
+                pages.page(near.page() + 1, withNextPage);
+            } else {
+                withNextPage.accept(List.of());
+            }
+        });
     }
 
     private void beginAfresh() {

@@ -1,0 +1,134 @@
+package dev.tidewater.engine.worker.input;
+
+import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.time.RecordWindow;
+import dev.tidewater.engine.time.WatermarkRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a range take the records of its sources in the order of their cuts of the broadcast tables, as it would if it kept up. If one source ran ahead
+ * in a backlog, a key's events would come long before the timers that belong among them, or the other way round. A key never goes back to an older
+ * table, so whichever came second would see a later one than its own.
+ *
+ * <p>A record whose cut the range has reached goes on at once, so while the tables are quiet nothing waits. Any other waits until no source can
+ * have one with an earlier cut. A key's order comes first: a record passes its {@link GenerationGate} only if it is proven to have come before all
+ * that the earlier sources have left. Otherwise those go first.
+ */
+final class CutOrder {
+    /** A source's next records that share a window. They end before this place in its first batch that has not had all its turns. */
+    record Run(SourceQueue source, InputQueue.Share share, int until, RecordWindow window) {
+        private int lastIndex() {
+            return share.indices[until - 1];
+        }
+
+        private boolean isCleared() {
+            return source.source.generation() == 0 || share.offsetOf(until - 1) < source.queue.clearedUntil;
+        }
+
+        private boolean seesLessThan(Run other) {
+            TableCut cut = window.cut();
+            return other.window.cut().includes(cut) && !cut.includes(other.window.cut());
+        }
+    }
+
+    private final List<SourceQueue> sources;
+    private final Arrivals arrivals;
+
+    /** The latest of all that have had their turns. */
+    private TableCut reached = TableCut.NONE;
+
+    /** As of the last look, the next run of each source that has one, and a time after which all the other sources' records arrived. */
+    private final List<Run> heads = new ArrayList<>();
+
+    private long othersAfterMillis = WatermarkRule.NONE;
+
+    /** @param sources earlier generations first */
+    CutOrder(List<SourceQueue> sources, Arrivals arrivals) {
+        this.sources = sources;
+        this.arrivals = arrivals;
+    }
+
+    boolean isInUse() {
+        return arrivals.areRecorded();
+    }
+
+    /** The run that is to have the next turn, which the caller must give it. It is null if none may yet. */
+    @Nullable
+    Run takeNext() {
+        findHeads();
+        Run first = null;
+        for (Run head : heads) {
+            if (head.isCleared() && reached.includes(head.window.cut())) {
+                return head;
+            }
+            first = first == null || head.seesLessThan(first) ? head : first;
+        }
+        Run next = first == null || mayBeOvertaken(first) ? null : throughGate(first);
+        if (next != null) {
+            reached = next.window.cut().laterOf(reached);
+        }
+        return next;
+    }
+
+    /** Other ranges' records raise a source's watermark too, and its timers must not pass this range's records with earlier cuts. */
+    long watermarkLimit() {
+        return arrivals.watermarkWithin(reached, heads.isEmpty() ? othersAfterMillis : WatermarkRule.NONE);
+    }
+
+    private boolean mayBeOvertaken(Run run) {
+        return !reached.includes(run.window.cut())
+                && (othersAfterMillis == WatermarkRule.NONE || othersAfterMillis < run.window.afterMillis());
+    }
+
+    private void findHeads() {
+        heads.clear();
+        othersAfterMillis = Long.MAX_VALUE;
+        for (SourceQueue source : sources) {
+            InputQueue.Share share = source.next();
+            Run head = share == null ? null : headOf(source, share);
+            if (head != null) {
+                heads.add(head);
+            } else if (share != null) {
+                othersAfterMillis = WatermarkRule.NONE;
+            } else {
+                long afterMillis = arrivals.unreadAfterMillis(source.queue);
+                othersAfterMillis = source.queue.standsStill() ? othersAfterMillis : Math.min(othersAfterMillis, afterMillis);
+            }
+        }
+    }
+
+    private @Nullable Run headOf(SourceQueue source, InputQueue.Share share) {
+        int from = source.admittedOfNext;
+        RecordWindow window = arrivals.windowOf(source.queue, share.batch, share.indices[from]);
+        if (window == null) {
+            return null;
+        }
+        long endOffset = arrivals.endOfWindowAt(source.queue, share.offsetOf(from));
+        int until = from + 1;
+        while (until < share.count && share.offsetOf(until) < endOffset) {
+            until++;
+        }
+        return new Run(source, share, until, window);
+    }
+
+    /** The run itself, or an earlier source's that must go before it, or null if it has to wait. */
+    private @Nullable Run throughGate(Run run) {
+        for (SourceQueue earlier : sources) {
+            if (run.isCleared() || earlier.source.generation() >= run.source.source.generation()) {
+                break;
+            }
+            Run head = heads.stream().filter(it -> it.source == earlier).findAny().orElse(null);
+            // Ticks are worth reading only if the other's turn would do harm.
+            boolean readsTicks = head != null && run.seesLessThan(head);
+            Optional<Boolean> precedes = arrivals.surelyPrecedes(
+                    run.share.batch, run.lastIndex(), earlier.queue, earlier.admittedUntil(), readsTicks);
+            if (!precedes.orElse(false)) {
+                return precedes.isEmpty() || head == null || mayBeOvertaken(head) ? null : throughGate(head);
+            }
+        }
+        return run;
+    }
+}
