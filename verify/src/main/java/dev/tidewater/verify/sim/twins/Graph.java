@@ -36,6 +36,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
     static final Output<String, String> SILENCES = Output.appends("silences", Codecs.STRING, Codecs.STRING);
     static final String LATE = "late";
     private static final Aggregate<String, Long> SUM = Aggregate.sum(Step::amountOf);
+    private static final Aggregate<String, Long> UNMERGED_SUM =
+            Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> sum + Step.amountOf(text));
     private static final BroadcastTable<String, String> TARIFFS =
             new BroadcastTable<>(Script.TARIFFS, Codecs.STRING, Codecs.STRING);
 
@@ -83,6 +85,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             Step step = recipe.steps().get(i);
             if (step == Step.BROADCAST_LOOKUP) {
                 flow = flow.join(TARIFFS, _ -> Script.TARIFFS, Step::joined);
+            } else if (step == Step.UNMERGED_WINDOW && recipe.before(i).endsWith(Step.PASS)) {
+                flow = updates("step" + i, flow.chained(), UNMERGED_SUM);
             } else if (step != Step.REKEY) {
                 KeyedFlow<String, String> keyed = isRekeyed
                         ? flow.keyBy(Step::newKeyOf, Codecs.STRING, Codecs.STRING)
@@ -158,8 +162,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             case SLIDING_WINDOW -> totals(name, flow, Windows.sliding(Step.WINDOW, Step.SLIDE));
             case SESSION -> totals(name, flow, Windows.session(Step.GAP));
             case UPDATING_WINDOW -> updates(name, flow, SUM);
-            case UNMERGED_WINDOW ->
-                updates(name, flow, Aggregate.of(Codecs.LONG, () -> 0L, (sum, text) -> sum + Step.amountOf(text)));
+            case UNMERGED_WINDOW -> updates(name, flow, UNMERGED_SUM);
             case ERASED_WINDOW -> updates(name, flow.erasedBy(versions(name, Script.CUSTOMERS, pipeline)), SUM);
             case PASS -> Functions.pass(name, flow);
             case LATENESS_FLAG -> Functions.latenessFlag(name, flow);

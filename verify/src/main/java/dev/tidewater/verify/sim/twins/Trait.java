@@ -3,6 +3,7 @@ package dev.tidewater.verify.sim.twins;
 import dev.tidewater.verify.sim.twins.Traffic.Growth;
 import dev.tidewater.verify.sim.twins.Traffic.Senders;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -36,19 +37,18 @@ public enum Trait {
     PAUSED_LEADER_AT_THE_GROWTH,
     GROWTH_IN_TWO_STEPS,
     TURNS_AFTER_A_RAISE,
+    LATE_USES_IN_A_CHAINED_WINDOW,
     EVENTS_AND_TIMERS_AFTER_A_GROWTH;
+
+    /** By trait, the id of a page in {@code journal/bugs}. */
+    private static final Map<Trait, String> OPEN_BUGS = Map.of();
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
-     * bug deletes its line here.
+     * bug deletes its entry.
      */
     public Optional<String> openBug() {
-        return Optional.ofNullable(
-                switch (this) {
-                    case EVENTS_AND_TIMERS_AFTER_A_GROWTH -> "KN4c";
-
-                    default -> null;
-                });
+        return Optional.ofNullable(OPEN_BUGS.get(this));
     }
 
     public boolean isExempt() {
@@ -64,6 +64,7 @@ public enum Trait {
                     LATE_RATES_AFTER_A_GROWTH,
                     LATE_USES_IN_A_WINDOW_THAT_CANNOT_MERGE,
                     LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION,
+                    LATE_USES_IN_A_CHAINED_WINDOW,
                     TIMERS_IN_PROCESSING_TIME -> true;
             default -> false;
         };
@@ -118,6 +119,9 @@ public enum Trait {
                         && (traffic.growsUses() || !recipe.staysAtTheSource());
             case LATE_USES_IN_A_WINDOW_BEHIND_A_FUNCTION ->
                 traffic.allowsLateness() && recipe.has(Step::givesUpdates, Trait::hasFunctionBehindAKeyBy);
+            case LATE_USES_IN_A_CHAINED_WINDOW ->
+                traffic.allowsLateness()
+                        && recipe.has(Step.UNMERGED_WINDOW::equals, earlier -> earlier.endsWith(Step.PASS));
             case LATE_USES_WITH_A_TIME_TO_LIVE -> traffic.allowsLateness() && recipe.has(Step.EXPIRING_STATE);
             case TIMERS_IN_PROCESSING_TIME -> recipe.has(Step.WATCHDOG);
             case NODES_THAT_STALL -> recipe.troubles() == Troubles.Kind.STALLS && recipe.goesByArrival();
