@@ -99,6 +99,7 @@
 - [Planted bugs](decisions/planted-bugs.md)
 - [The quarter hour, at 10 GB a worker](decisions/quarter-hour.md)
 - [Deleting a range of entries in one write](decisions/range-deletions.md)
+- [A grown range with timers takes its records in the order of their cuts](decisions/reading-in-the-order-of-cuts.md)
 - [Reading the store as an object store](decisions/reading-the-store.md)
 - [Reads that never go back in time](decisions/reads.md)
 - [A codec for any record](decisions/record-codec.md)
@@ -472,7 +473,7 @@
 - [KN3. At feature level 0, a pause gave a `join` wrong rows](bugs/bug-KN3-join-at-feature-level-0.md)
 - [KN4. After a pause, a broadcast table prices events by a later change](bugs/bug-KN4-broadcast-has-only-latest-rows.md)
 - [KN4a. Behind a `keyBy`, a backlog can see a later broadcast table](bugs/bug-KN4a-merged-partitions-see-a-later-table.md)
-- [KN4b. A window's result in a backlog can see a later broadcast table](bugs/bug-KN4b-timer-in-a-backlog.md)
+- [KN4b. A window's result in a backlog could see a later broadcast table](bugs/bug-KN4b-timer-in-a-backlog.md)
 - [KN5. One wrong time made the rest of a backlog late](bugs/bug-KN5-one-wrong-time.md)
 - [KN6. With idleAfter, the events of a sender that cannot send become late](bugs/bug-KN6-senders-that-cannot-send.md)
 - [KN9. A new job could miss that its table had grown](bugs/bug-KN9-missed-growth.md)
@@ -687,6 +688,7 @@
 - [TM2. PB1's fix stopped running workers when a compacted broadcast table grew](bugs/bug-TM2-growth-stops-running-workers.md)
 - [TM3. PB1's fix took one stray row for a growth, and stopped every new worker](bugs/bug-TM3-stray-row-taken-for-a-growth.md)
 - [TM5. JB6's fix read the input every 20 ms while a broadcast table was away](bugs/bug-TM5-input-refetched-while-a-table-is-away.md)
+- [TM7. A record that waited for its turn could be lost](bugs/bug-TM7-a-turn-fires-in-place-of-a-parked-timer.md)
 - [TN1. Avro items that lacked a defaulted field were dead letters](bugs/bug-TN1-avro-items-with-defaults.md)
 - [TN10. One JSON record of large objects ended a worker and its spare](bugs/bug-TN10-json-classes-exhaust-the-heap.md)
 - [TN2. Garbage stopped a serde whose package was named grpc](bugs/bug-TN2-serde-in-a-grpc-package.md)

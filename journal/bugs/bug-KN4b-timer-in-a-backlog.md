@@ -1,18 +1,26 @@
-# KN4b. A window's result in a backlog can see a later broadcast table
+# KN4b. A window's result in a backlog could see a later broadcast table
 
-**Open.** Most of it is fixed: a timer in event time has [the cut of the step that fired it](../decisions/cuts-and-turns-for-lookups.md). About one seed in fifteen of the twins' trait `LOOKUP_BY_A_TIMER` still gives a timer a later table than it may see.
+**Fixed.** At feature level 3, a timer in event time has [the cut of the step that fired it](../decisions/cuts-and-turns-for-lookups.md). If nobody saw that record arrive, it sees [the end of the gap](bug-TZ7-a-timer-in-a-gap-misses-a-change.md).
 
 Found by reading the fix of [KN4](bug-KN4-broadcast-has-only-latest-rows.md). In a backlog, every timer in event time saw the latest table, since a watermark did not say when the event that raised it was sent.
 
-**What is left.** Behind a `keyBy`, a timer sees at least the highest cut that its range has released, and a step's due time can be later than its cut needs. Records with later cuts are then released before the timer fires.
-- A range that is behind reads its home partition before one that was added. A record there can be on time although the added partition had passed it in calm. The watermark must wait for that record's turn. The traces of seeds 31 and 33 had the right cut in the step, a due time 2.6 to 5 s later, and a grown input; the rest of this account is from reading.
-- Seeds 107 and 116 were 0.1 and 0.2 s beyond the bound, behind two stages with tables. They have not been traced.
+With steps alone, 12 of the first 200 seeds of the twins' trait `LOOKUP_BY_A_TIMER` still failed. A timer sees at least what its key has seen, so each cause let some record with a later cut go before the timer.
 
-**What a fix needs.** A range should read its sources in the order of their turns, and a timer behind a `keyBy` should have its key's floor, not its range's. The second needs a further stored floor.
+| cause | fix |
+| --- | --- |
+| A step that kept a record on time had that record's due time, but the cut of the step before it. The two were joined, so the earlier timers waited too. | The step takes the record's cut. |
+| A range that reads several partitions made that step at its own watermark. In a backlog that is far behind the partition's, so a late record held up all the timers after its time. | The step is no lower than the watermark that the record met. A table's late change is checked against the time from which it counts. |
+| Such a range fixes its watermark for a whole batch, and its progress went by the records. So the progress overtook the timers that those had fired. | The progress waits for the mark. |
+| It took all of its home partition before one that was added. A key's events then ran seconds ahead of its timers. | A range with timers takes its records [in the order of their cuts](../decisions/reading-in-the-order-of-cuts.md). |
+
+The twins could not draw the last, since none of their functions passed on both events and timers. The trait `EVENTS_AND_TIMERS_AFTER_A_GROWTH` does, and failed in 11 of 16 seeds with the other three mended.
+Three of the 12 seeds had a table's late change in a gap, whose timestamp could not be true. The rule for timers in a gap now covers those, and a fourth whose timer had run at level 2.
+
+**Wrong guess.** "A timer behind a `keyBy` needs its key's floor, and not its range's." The range's floor is right once nothing is released ahead of its timers.
 
 **An attempt that failed.** cd508576d gave a first stage's timer the time of the event that had raised the watermark past it, if that event was the range's own.
 With sound clocks, a window in the first stage then gave the results of calm, after a pause and after a failover. A window behind a `keyBy` did not change.
 But timers then shared [BV6a](bug-BV6a-a-wrong-clock-that-nobody-saw.md): a window that a slow sender closed missed an acknowledged change, which it sees in d85756c7. So the attempt was undone.
 `BroadcastStagesTest.aWindowMissesNoChangeIfItIsClosedByASenderWhoseClockFellBehindInTheOutage` showed that.
 
-**Test.** `TwinsSimulationTest.eachExemptTraitStillMeetsItsBug` expects the trait to fail. `BroadcastStagesTest.aWindowInABacklogSeesTheRowsOfCalm`, `aWindowSeesTheRowsOfTheEventThatClosedItThoughThatNeverReachedItsStage` and `BroadcastTurnsTest` cover what is fixed.
+**Tests.** Both traits, `LookupsAfterAGrowthTest`, `TurnStepsTest`, `BroadcastTurnsTest` and `BroadcastStagesTest.aWindowInABacklogSeesTheRowsOfCalm`.

@@ -62,4 +62,4 @@ So a quiet table is not free, as was hoped. No record waits for its turn then. T
 ## The model
 `turns.pml` has moves, gaps and savepoints. It has 3.6 million states, and 13 safeguards that it fails without. It has no growth of an input, and no full partition.
 
-No test is known to cover the two clamps of a timestamp to its gap. `BroadcastClocksTest.aShortGapInTheTicksBoundsWhatAWrongClockCanMiss` passes without either, so the planted bug for them was taken out.
+The first test of the clamps of a timestamp to its gap passed without them. Its gap had no change in it, so both ends were one cut and no timestamp was used. `BroadcastClocksTest` now changes a row there, and catches the loss of each.

@@ -277,7 +277,9 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
                 && either instanceof Either.Right<V, Optional<T>> change
                 && change.value().isPresent()) {
             long ownMillis = timeField.applyAsLong(change.value().get());
-            return Math.max(Math.min(ownMillis, context.timestampMillis()), context.timers().watermarkMillis() + 1);
+            return Math.max(
+                    Math.min(ownMillis, context.timestampMillis()),
+                    context.timers().watermarkMillis() + 1);
         }
         return timeOf(either, context);
     }

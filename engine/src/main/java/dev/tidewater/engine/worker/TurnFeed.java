@@ -71,7 +71,8 @@ final class TurnFeed {
     private List<RangeWatermark> progress() {
         List<RangeWatermark> progress = new ArrayList<>();
         for (RangeProcessor sender : senders.get()) {
-            long millis = turnsOf(sender).nextProgress(sender.marks().hasFiredAll(), sender.marks().firedThrough());
+            long millis = turnsOf(sender)
+                    .nextProgress(sender.marks().hasFiredAll(), sender.marks().firedThrough());
             if (millis != WatermarkRule.NONE) {
                 progress.add(new RangeWatermark(sender.range(), millis));
             }

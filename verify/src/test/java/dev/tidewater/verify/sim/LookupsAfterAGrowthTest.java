@@ -10,11 +10,9 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
-import dev.tidewater.engine.port.Entry;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -33,7 +31,7 @@ class LookupsAfterAGrowthTest {
     private record Reminder() implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String millis, Context context, Consumer<String> out) {
-            if (!millis.equals(LATE)) {
+            if (context.timestampMillis() > 0) {
                 context.timers().set(Timer.inEventTime(context.timestampMillis()));
             }
             out.accept(millis);
@@ -76,6 +74,8 @@ class LookupsAfterAGrowthTest {
                     send(keyIn(0), "" + round);
                     send(keyIn(0), LATE);
                     send(keyIn(1), "" + round);
+                    // With these, marks are sent in the middle of a batch.
+                    IntStream.range(0, 200).forEach(_ -> send(keyIn(1), LATE));
                     pass(1);
                 }
             });
@@ -100,19 +100,18 @@ class LookupsAfterAGrowthTest {
         Staged job = new Staged(false);
         job.send(job.keyIn(0), LATE);
         job.during(StagedPrices.Outage.PAUSE, () -> {
-            Entry filler = entryOf(job.keyIn(0), LATE);
-            job.cluster.kafka().partitions(StagedCounts.INPUT).getFirst().produce(
-                    Stream.concat(Collections.nCopies(20_000, filler).stream(), Stream.of(entryOf(job.keyIn(1), "7"))).toList(),
-                    job.world.timeline().wallMillis(),
-                    0);
+            IntStream.range(0, 400).forEach(_ -> job.send(job.keyIn(0), LATE.repeat(100_000)));
+            Entry stale = new Entry(Codecs.STRING.encode(job.keyIn(1)), Codecs.STRING.encode("7"), List.of());
+            job.cluster
+                    .kafka()
+                    .partitions(StagedCounts.INPUT)
+                    .getFirst()
+                    .produce(List.of(stale), job.world.timeline().wallMillis(), 0);
             job.send(job.keyIn(1), "8");
         });
 
-        assertThat(job.counts().stream().filter(result -> result > PER_ROUND)).containsExactly(7 * PER_ROUND + 1, 8 * PER_ROUND + 1);
-    }
-
-    private static Entry entryOf(String key, String value) {
-        return new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(value), List.of());
+        assertThat(job.counts().stream().filter(result -> result > PER_ROUND))
+                .containsExactly(7 * PER_ROUND + 1, 8 * PER_ROUND + 1);
     }
 
     private static void assertBacklogsAreLikeCalm(boolean isBehindAKeyBy) {

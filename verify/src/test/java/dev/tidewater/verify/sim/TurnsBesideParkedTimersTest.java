@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** Behind a {@code keyBy}, one key's timer in processing time is nearly always waiting for a service, while records wait for their turns. */
 class TurnsBesideParkedTimersTest extends StagedPrices {
-    private static final Service<Long, Long> POLL = Service.<Long, Long>of("poll", millis -> millis).withTimeout(Duration.ofMillis(100));
+    private static final Service<Long, Long> POLL =
+            Service.<Long, Long>of("poll", millis -> millis).withTimeout(Duration.ofMillis(100));
 
     private record Polling() implements ProcessFunction<String, String, String> {
         @Override

@@ -222,7 +222,8 @@ public final class Ticker {
         }
         isAskingBrokers = true;
         writer.readLast(
-                last -> askBrokers(last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0, 0, 0))),
+                last -> askBrokers(
+                        last.orElseGet(() -> new Tick(instance, 0, 0, List.of(), TableCut.NONE, 0, 0, 0, 0))),
                 () -> isAskingBrokers = false);
     }
 
@@ -253,7 +254,8 @@ public final class Ticker {
         troubleMillis = isAnswered || wasAnswered ? troubleMillis : answeredMillis;
         wasAnswered = isAnswered;
         long clockAheadMillis = now.get().earliestMillis() - latestTimeOfDay();
-        writer.write(new Tick(instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis, life, ++ticks));
+        writer.write(new Tick(
+                instance, askedMillis, answeredMillis, ends, cut, clockAheadMillis, troubleMillis, life, ++ticks));
     }
 
     /** After a suspension both the clock and what is known of the brokers' time are behind, and only the machine's own time of day shows it. */

@@ -131,7 +131,9 @@ public final class CallLookups {
     public void beginEvent(int keyHash, int fromPartition, Records records, int index, SourcePlace.Finder places) {
         if (range != null) {
             partition = fromPartition;
-            met = stage.isInternal() ? Watermark.NONE : places.placeOf(records, index, watermark).watermark();
+            met = stage.isInternal()
+                    ? Watermark.NONE
+                    : places.placeOf(records, index, watermark).watermark();
             track = range.trackOf(partition, records, index);
             turn = range.turns().notBeforeItsKey(keyHash, track, range.turns().ofRecord(partition, records, index));
             begin(range, keyHash, range.stamps().sourceOf(records, index));

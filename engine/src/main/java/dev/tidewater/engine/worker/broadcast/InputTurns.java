@@ -1,21 +1,21 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.input.Arrivals;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.SteppedTime;
 import java.util.List;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.engine.time.RecordWindow;
-import dev.tidewater.engine.storage.checkpoint.TableCut;
-import dev.tidewater.engine.worker.input.Arrivals;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. After two growths, several of those can read one partition. */
 final class InputTurns implements TurnSource, Arrivals {
@@ -109,11 +109,14 @@ final class InputTurns implements TurnSource, Arrivals {
 
     @Override
     public long unreadAfterMillis(InputQueue source) {
-        return turnsOf(source).advanceThrough(source.readOffset() - 1) ? ends.unreadAfterMillis(source) : WatermarkRule.NONE;
+        return turnsOf(source).advanceThrough(source.readOffset() - 1)
+                ? ends.unreadAfterMillis(source)
+                : WatermarkRule.NONE;
     }
 
     @Override
-    public Optional<Boolean> surelyPrecedes(InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks) {
+    public Optional<Boolean> surelyPrecedes(
+            InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks) {
         return ends.windows().surelyPrecedes(batch, index, other.range().partition(), otherOffset, readsTicks);
     }
 

@@ -237,7 +237,13 @@ public final class RangeTurns {
      * @param firstSentMillis the earliest time of what it has passed its turn on with, or the end of time
      */
     void onTaken(
-            int hash, Track track, Turn turn, Watermark watermark, Watermark met, long firstSentMillis, CallTimes times) {
+            int hash,
+            Track track,
+            Turn turn,
+            Watermark watermark,
+            Watermark met,
+            long firstSentMillis,
+            CallTimes times) {
         boolean hasSent = firstSentMillis != Long.MAX_VALUE;
         if (hasSent && turn.seesMoreThan(reached.highest())) {
             shared.joins().wantProgress();

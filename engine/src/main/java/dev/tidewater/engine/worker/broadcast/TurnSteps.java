@@ -80,7 +80,8 @@ public final class TurnSteps {
 
     /** The highest watermark that needs no change beyond a cut. */
     long watermarkWithin(TableCut cut) {
-        int within = PartitionChanges.countWhile(steps, step -> cut.includes(step.turn().latestCut()));
+        int within = PartitionChanges.countWhile(
+                steps, step -> cut.includes(step.turn().latestCut()));
         return within == steps.size() ? Long.MAX_VALUE : steps.get(within).watermark();
     }
 

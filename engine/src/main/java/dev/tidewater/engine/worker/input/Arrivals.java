@@ -1,7 +1,7 @@
 package dev.tidewater.engine.worker.input;
 
-import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
+import dev.tidewater.engine.time.RecordWindow;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,8 @@ public interface Arrivals {
      *
      * @param readsTicks whether to look beyond what the range has seen itself
      */
-    Optional<Boolean> surelyPrecedes(InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks);
+    Optional<Boolean> surelyPrecedes(
+            InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks);
 
     /** The highest watermark that is known to need no turn beyond a cut, apart from those that were due before a time. */
     long watermarkWithin(TableCut cut, long dueMillis);

@@ -95,7 +95,8 @@ final class CutOrder {
                 othersAfterMillis = WatermarkRule.NONE;
             } else {
                 long afterMillis = arrivals.unreadAfterMillis(source.queue);
-                othersAfterMillis = source.queue.standsStill() ? othersAfterMillis : Math.min(othersAfterMillis, afterMillis);
+                othersAfterMillis =
+                        source.queue.standsStill() ? othersAfterMillis : Math.min(othersAfterMillis, afterMillis);
             }
         }
     }
@@ -120,7 +121,8 @@ final class CutOrder {
             if (run.isCleared() || earlier.source.generation() >= run.source.source.generation()) {
                 break;
             }
-            Run head = heads.stream().filter(it -> it.source == earlier).findAny().orElse(null);
+            Run head =
+                    heads.stream().filter(it -> it.source == earlier).findAny().orElse(null);
             // Ticks are worth reading only if the other's turn would do harm.
             boolean readsTicks = head != null && run.seesLessThan(head);
             Optional<Boolean> precedes = arrivals.surelyPrecedes(

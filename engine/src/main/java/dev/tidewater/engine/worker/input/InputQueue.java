@@ -134,7 +134,7 @@ public final class InputQueue implements RangeInput {
     /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
     private boolean heldBack;
 
-    /** The offset of a record that its watermark's rule has last refused to pass. */
+    /** The offset of a record that its watermark's rule has last refused to pass, unless that was only for a moment. */
     private long refusedOffset = Long.MIN_VALUE;
 
     /** The mean size of the records in the last answer, if that found the queue empty and was taken whole. Otherwise it is 0. */
@@ -638,11 +638,11 @@ public final class InputQueue implements RangeInput {
         return Math.max(endOffset, readOffset) - readOffset;
     }
 
-    /** Whether it cannot read on for a reason that a range which keeps up has too, or until its range's other sources have. */
+    /** Whether it has stopped before a record whose time is in doubt, or cannot read on until its range's other sources have. */
     boolean standsStill() {
         boolean awaitsOthers = (awaitsFloor && readOffset >= pauseOffset)
                 || (readOffset == largeRecordOffset && (loanTicket != 0 || readOffset >= clearedUntil));
-        return heldBack || readOffset == refusedOffset || awaitsOthers;
+        return readOffset == refusedOffset || awaitsOthers;
     }
 
     /** Until it has seen the end of its partition, it may be. */
@@ -795,7 +795,7 @@ public final class InputQueue implements RangeInput {
                 after = whole && !PreloadOffsets.contains(offset) ? clock.after(records, i) : WatermarkRule.NONE;
             }
             if (after == WatermarkRule.HOLD) {
-                refusedOffset = offset;
+                refusedOffset = clock.holdsBriefly() ? Long.MIN_VALUE : offset;
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;
@@ -806,7 +806,7 @@ public final class InputQueue implements RangeInput {
             // Before the cut, what it has from its range must not lengthen a step or hide a leap.
             Watermark measuredFrom = awaitsFloor && readOfPartition != null ? readOfPartition : before;
             if (offset >= readOffset && clock.questions(measuredFrom, after, records, i, keepingUp.hasMet(offset))) {
-                refusedOffset = offset;
+                refusedOffset = clock.holdsBriefly() ? Long.MIN_VALUE : offset;
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;

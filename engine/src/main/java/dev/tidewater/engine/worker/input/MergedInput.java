@@ -22,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -30,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input of a range that has several sources, since its topic has gained partitions. It gives their batches turns, as the
@@ -45,7 +45,8 @@ public final class MergedInput implements RangeInput {
      *
      * @param watermark the one that all of them have
      */
-    private record Turn(SourceQueue source, InputQueue.Share share, int from, int until, long firstRank, Watermark watermark) {
+    private record Turn(
+            SourceQueue source, InputQueue.Share share, int from, int until, long firstRank, Watermark watermark) {
         long rankOf(int place) {
             return firstRank + place - from;
         }
@@ -102,7 +103,10 @@ public final class MergedInput implements RangeInput {
 
     public void orderBy(Arrivals arrivals) {
         order = new CutOrder(
-                sources.stream().sorted(Comparator.comparingInt(each -> each.source.generation())).toList(), arrivals);
+                sources.stream()
+                        .sorted(Comparator.comparingInt(each -> each.source.generation()))
+                        .toList(),
+                arrivals);
     }
 
     /** Takes back every turn. The caller starts each queue again at its position. */
@@ -110,9 +114,9 @@ public final class MergedInput implements RangeInput {
         frontier = lazyWatermark();
         turns.clear();
         sources.forEach(source -> {
- source.admitted = 0;
- source.admittedOfNext = 0;
-});
+            source.admitted = 0;
+            source.admittedOfNext = 0;
+        });
         gates.forEach(GenerationGate::shut);
     }
 

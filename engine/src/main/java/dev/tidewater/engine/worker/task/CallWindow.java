@@ -295,7 +295,8 @@ final class CallWindow implements StartedCalls {
     /** Its caller would take that one's writes and outputs for this call's. */
     private void requireNoOtherHead(@Nullable PendingCall next) {
         if (head != null && head != next) {
-            throw new IllegalStateException(input.range() + " made a call while " + runner.siteOf(head) + " had its turn");
+            throw new IllegalStateException(
+                    input.range() + " made a call while " + runner.siteOf(head) + " had its turn");
         }
     }
 

@@ -95,7 +95,7 @@ final class Batch {
         }
         return items.stream().collect(Collectors.groupingBy(Item::key)).entrySet().stream()
                 .flatMap(ofKey -> apply(index, ofKey.getKey(), ofKey.getValue(), payments).stream())
-                .map(item -> step.waitsForTheWatermark() && step != Step.REMINDER ? waitingForItsTurn(index, item) : item)
+                .map(item -> step.holdsEveryRecord() ? waitingForItsTurn(index, item) : item)
                 .toList();
     }
 
@@ -116,7 +116,9 @@ final class Batch {
                 windows(step, key, inTurn(items.stream()));
             case SESSION, SESSION_BY_TIMERS -> sessions(key, inTurn(items.stream()));
             case ERASED_WINDOW -> windows(step, key, withErasures(key, items));
-            case REMINDER -> Stream.concat(items.stream(), map(items, item -> reminderOf(index, item)).stream()).toList();
+            case REMINDER ->
+                Stream.concat(items.stream(), map(items, item -> reminderOf(index, item)).stream())
+                        .toList();
             case EXPIRING_STATE -> recall(items);
             case WATCHDOG -> {
                 boolean keptUp =
@@ -173,8 +175,8 @@ final class Batch {
         Recipe earlier = recipe.before(index);
         boolean isDirect = !earlier.has(Step.REKEY) && !earlier.waitsForTheWatermark();
         return map(items, item -> {
-            RowRules.Permitted permitted =
-                    rules.forLookup(tariffs, item.cause(), isDirect, earlier.waitsForTheWatermark());
+            boolean isByATimer = Step.isReminder(item.text()) || earlier.has(Step::holdsEveryRecord, _ -> true);
+            RowRules.Permitted permitted = rules.forLookup(tariffs, item.cause(), isDirect, isByATimer);
             boolean hasChoice = permitted.least() < permitted.most();
             coverage.reached(hasChoice ? TwinSituation.LOOKUP_WITH_A_CHOICE : TwinSituation.LOOKUP_WITH_ONE_RIGHT_ROW);
             history.gaps().around(item.source()).ifPresent(_ -> coverage.reached(TwinSituation.LOOKUP_IN_A_GAP));
@@ -191,7 +193,8 @@ final class Batch {
                     .anyMatch(it -> it.sentMillis() > use.sentMillis() && it.sentMillis() < use.arrivalMillis())) {
                 coverage.reached(TwinSituation.USE_OVERTAKEN_BY_A_CHANGE);
             }
-            return withChosenRow(index, item, rules.forJoin(plans, use, observed.choices().reportMillisOf(index, item)));
+            return withChosenRow(
+                    index, item, rules.forJoin(plans, use, observed.choices().reportMillisOf(index, item)));
         });
     }
 

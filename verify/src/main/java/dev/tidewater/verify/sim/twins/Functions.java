@@ -116,7 +116,9 @@ final class Functions {
     private record Reminder() implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String text, Context context, Consumer<String> out) {
-            context.timers().set(Timer.inEventTime(context.timestampMillis() + Step.GAP.toMillis()).tagged(text));
+            context.timers()
+                    .set(Timer.inEventTime(context.timestampMillis() + Step.GAP.toMillis())
+                            .tagged(text));
             out.accept(text);
         }
 

@@ -46,7 +46,8 @@ public record Recipe(
                 recipe -> focus.isIn(recipe) && recipe.traits().allMatch(it -> it == focus || !it.isExempt()));
     }
 
-    private static Recipe firstOf(long seed, Optional<Troubles.Kind> aimed, List<Step> first, Predicate<Recipe> isWanted) {
+    private static Recipe firstOf(
+            long seed, Optional<Troubles.Kind> aimed, List<Step> first, Predicate<Recipe> isWanted) {
         Dice dice = new Dice(~seed);
         Dice ofTroubles = new Dice(seed);
         return Stream.generate(() -> drawAny(dice, aimed.orElseGet(() -> Troubles.Kind.draw(ofTroubles)), first))

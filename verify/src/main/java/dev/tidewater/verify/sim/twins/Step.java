@@ -42,6 +42,8 @@ public enum Step {
     static final Duration LIFETIME = Duration.ofMillis(1_500);
     static final Duration SILENCE = Duration.ofSeconds(2);
 
+    private static final String AGAIN = "@again";
+
     boolean givesUpdates() {
         return this == UPDATING_WINDOW || this == ERASED_WINDOW || this == UNMERGED_WINDOW;
     }
@@ -64,6 +66,10 @@ public enum Step {
         };
     }
 
+    boolean holdsEveryRecord() {
+        return waitsForTheWatermark() && this != REMINDER;
+    }
+
     static String newKeyOf(String text) {
         return "k" + amountOf(text) % 5;
     }
@@ -82,7 +88,11 @@ public enum Step {
     }
 
     static String reminded(String text) {
-        return text + "@again";
+        return text + AGAIN;
+    }
+
+    static boolean isReminder(String text) {
+        return text.contains(AGAIN);
     }
 
     static String flagged(String text, boolean isLate) {
