@@ -26,5 +26,7 @@ So an open transaction or an outage in an added partition now delays the home's 
 - While an added partition stands before a record whose time is in doubt, as it does in a job that keeps up.
 - While it stands before a record that is larger than its share of the input's memory. That is read only once the home has caught up, since a range that held it could keep others from theirs.
 
-## Wrong guess
+## Wrong guesses
+**"Records with one cut may go in any order."** The later of two could not pass its gate, so the home went first with a new cut, a second ahead of the other. The twins found that in 2 of 100 seeds.
+
 **"A partition whose watermark refuses a record stands still in calm too, so there is no need to wait for it."** The rule also pauses for a moment in a backlog, to look ahead for a leap. The home then ran seven rounds ahead in `LookupsAfterAGrowthTest`.

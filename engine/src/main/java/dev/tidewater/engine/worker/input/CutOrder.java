@@ -28,6 +28,11 @@ final class CutOrder {
             return source.source.generation() == 0 || share.offsetOf(until - 1) < source.queue.clearedUntil;
         }
 
+        /** Of two with one cut, the earlier is the likelier to pass its gate. */
+        private boolean goesBefore(Run other) {
+            return seesLessThan(other) || (!other.seesLessThan(this) && window.byMillis() < other.window.byMillis());
+        }
+
         private boolean seesLessThan(Run other) {
             TableCut cut = window.cut();
             return other.window.cut().includes(cut) && !cut.includes(other.window.cut());
@@ -64,7 +69,7 @@ final class CutOrder {
             if (head.isCleared() && reached.includes(head.window.cut())) {
                 return head;
             }
-            first = first == null || head.seesLessThan(first) ? head : first;
+            first = first == null || head.goesBefore(first) ? head : first;
         }
         Run next = first == null || mayBeOvertaken(first) ? null : throughGate(first);
         if (next != null) {

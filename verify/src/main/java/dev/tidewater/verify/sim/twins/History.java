@@ -16,7 +16,7 @@ final class History {
     private final Map<String, NavigableMap<Long, Integer>> growths = new HashMap<>();
     private final Map<Partition, List<Long>> arrivalsByOffset = new HashMap<>();
     private final List<Disturbance> disturbances = new ArrayList<>();
-    private final NavigableSet<Long> jumpMillis = new TreeSet<>();
+    private final NavigableSet<Long> leapMillis = new TreeSet<>();
     private long raisedAndCaughtUpMillis = Long.MAX_VALUE;
 
     /** From when on a job whose level was raised must be as exact as any other. */
@@ -29,12 +29,19 @@ final class History {
     }
 
     void noteClockJump(long millis) {
-        jumpMillis.add(millis);
+        leapMillis.add(millis);
     }
 
-    /** Whether some node's time of day was set between two moments. */
-    boolean hasClockJump(long fromMillis, long untilMillis) {
-        Long next = jumpMillis.ceiling(fromMillis);
+    /** A node that starts may bring a later time than the others have, or learn of one from stored data and go past it. */
+    void noteNodeStart(long millis) {
+        if (!leapMillis.isEmpty()) {
+            leapMillis.add(millis);
+        }
+    }
+
+    /** Whether the job's clock may have leapt between two moments. */
+    boolean mayHaveLeapt(long fromMillis, long untilMillis) {
+        Long next = leapMillis.ceiling(fromMillis);
         return next != null && next <= untilMillis;
     }
 

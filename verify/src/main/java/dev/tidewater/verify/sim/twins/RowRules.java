@@ -88,7 +88,7 @@ final class RowRules {
         Gap doubt = gaps.around(event)
                 .orElse(new Gap(event.arrivalMillis() - 2 * WINDOW_MILLIS, event.arrivalMillis() + 2 * WINDOW_MILLIS));
         // Two nodes' times prove no order across a leap of the job's clock, so the timestamps then decide.
-        boolean mayHaveLeapt = history.hasClockJump(doubt.fromMillis(), joinedMillis);
+        boolean mayHaveLeapt = history.mayHaveLeapt(doubt.fromMillis(), joinedMillis);
         long latestMillis = Math.max(doubt.untilMillis(), event.arrivalMillis() + 2 * WINDOW_MILLIS);
         return permit(
                 changes,

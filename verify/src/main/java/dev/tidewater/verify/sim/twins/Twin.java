@@ -77,7 +77,7 @@ public final class Twin {
         this.cluster = new Cluster(world, scenario, _ -> build.job());
         this.operator = new Operator(world, scenario, cluster, Optional::empty);
         this.patience = Patience.forSavepoints(world, cluster);
-        cluster.deployEach(machine -> installed.computeIfAbsent(machine, _ -> build), this::onRefusal);
+        cluster.deployEach(this::onStart, this::onRefusal);
         cluster.kafka().observe((partition, _, entry) -> collect(partition, entry));
         if (recipe.goesByArrival()) {
             cluster.kafka().observe(new TickChecker(cluster));
@@ -286,6 +286,11 @@ public final class Twin {
     private Cluster.Build buildOf(Graph next, Graph earlier) {
         joins.addAll(next.joins());
         return new Cluster.Build(next.job(), String.valueOf(next.version()), _ -> {}, next.ordersAfter(earlier));
+    }
+
+    private Cluster.Build onStart(Machine machine) {
+        history.noteNodeStart(nowMillis());
+        return installed.computeIfAbsent(machine, _ -> build);
     }
 
     private void onRefusal(String version, String why) {
