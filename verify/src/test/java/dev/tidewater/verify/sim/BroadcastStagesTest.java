@@ -295,7 +295,7 @@ class BroadcastStagesTest {
         Staged job = new Staged(Shape.WINDOW);
         job.start();
 
-        closeAWindowByASlowClock(job, StagedPrices.Outage.PAUSE);
+        closeAWindowByASlowClock(job, StagedPrices.Outage.PAUSE, "0");
     }
 
     @ParameterizedTest
@@ -308,13 +308,13 @@ class BroadcastStagesTest {
         Staged job = new Staged(shape);
         job.start();
 
-        closeAWindowByASlowClock(job, outage);
+        closeAWindowByASlowClock(job, outage, "tick");
     }
 
     @ParameterizedTest
     @EnumSource(names = {"WINDOW", "KEY_BY_AND_WINDOW", "WINDOW_AND_KEY_BY"})
     void norAtLevel2(Shape shape) {
-        closeAWindowByASlowClock(StagedPrices.startAtLevelTwo(new Staged(shape)), StagedPrices.Outage.FAILOVER);
+        closeAWindowByASlowClock(StagedPrices.startAtLevelTwo(new Staged(shape)), StagedPrices.Outage.FAILOVER, "0");
     }
 
     /** The gap's only event raises no watermark. It is late, and its timer is due at once. */
@@ -353,11 +353,11 @@ class BroadcastStagesTest {
         }
     }
 
-    private static void closeAWindowByASlowClock(Staged job, StagedPrices.Outage outage) {
+    private static void closeAWindowByASlowClock(Staged job, StagedPrices.Outage outage, String event) {
         job.during(outage, () -> {
             job.pass(20);
             job.price("key", "2");
-            job.write(StagedCounts.INPUT, "key", "0", 3_000);
+            job.write(StagedCounts.INPUT, "key", event, 3_000);
         });
 
         assertThat(job.problems()).isEmpty();

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Three partitions meet under a few keys before a lookup, while workers pause, die and hand ranges over, and savepoints are taken. The price
  * rises once in each round, and every partition then gets some events. Each must see the price of its round, and each window that of the
- * round which closed it.
+ * round which closed it. If no node ran in that round, the window sees the price of the round in which one was back.
  */
 class BroadcastTurnsTest {
     private static final int PARTITIONS = 3;
@@ -143,13 +143,14 @@ class BroadcastTurnsTest {
         TreeMap<Long, long[]> openWindows = new TreeMap<>();
         List<Long> ofWindows = new ArrayList<>();
         Runnable mend = () -> {};
+        int endOfGap = 0;
         for (int round = 2; round <= ROUNDS; round++) {
             job.produce(StagedJoin.ROWS, round, 0);
             job.world.timeline().runFor(100 * MILLIS);
             long window = job.world.timeline().wallMillis() / WINDOW_MILLIS;
             for (long[] counts : openWindows.headMap(window).values()) {
                 for (long count : counts) {
-                    ofWindows.add(round * ROUND + count);
+                    ofWindows.add(Math.max(round, endOfGap) * ROUND + count);
                 }
             }
             openWindows.headMap(window).clear();
@@ -161,7 +162,10 @@ class BroadcastTurnsTest {
             }
             job.world.timeline().runFor(900 * MILLIS);
             if (round % 16 == 4 && round < ROUNDS - 10) {
-                mend = strike(job, random);
+                List<Machine> victims = victimsIn(job, random);
+                // The next price is sent as the victims come back.
+                endOfGap = victims.containsAll(job.cluster.controllers()) ? round + 8 : 0;
+                mend = strike(job, victims, random);
             } else if (round % 16 == 11) {
                 mend.run();
                 mend = () -> {};
@@ -196,14 +200,17 @@ class BroadcastTurnsTest {
                 .orElseThrow();
     }
 
-    private static Runnable strike(Staged job, Random random) {
+    private static List<Machine> victimsIn(Staged job, Random random) {
         List<Machine> alive =
                 job.cluster.workers().stream().filter(Machine::alive).toList();
-        List<Machine> victims = switch (random.nextInt(4)) {
+        return switch (random.nextInt(4)) {
             case 0 -> job.cluster.machines().stream().filter(Machine::alive).toList();
             case 1 -> alive;
             default -> List.of(alive.get(random.nextInt(alive.size())));
         };
+    }
+
+    private static Runnable strike(Staged job, List<Machine> victims, Random random) {
         if (random.nextBoolean()) {
             List<Runnable> wakes =
                     victims.stream().map(victim -> victim.loop().pause()).toList();

@@ -59,7 +59,7 @@ final class TickClock {
     /** Has the leader's clock go on from where it would be by now, had it run since a tick was written. */
     void recall(Tick last, long timeOfDayMillis) {
         if (own != null) {
-            own.observe(timeOfDayMillis + last.clockAheadMillis());
+            own.observe(clockAt(timeOfDayMillis, last));
         }
     }
 
@@ -70,7 +70,7 @@ final class TickClock {
     /** Sets a clock that nobody has set yet, to where it would be had it run since a tick was written. A slow answer would widen every window. */
     void recall(Tick last, ClockGap toBrokers, long askedNanos) {
         if (read().isEmpty() && !toBrokers.equals(ClockGap.UNKNOWN) && isPrompt(askedNanos)) {
-            long jobMillis = loop.wallMillis() + toBrokers.leastMillis() + last.clockAheadMillis();
+            long jobMillis = clockAt(loop.wallMillis() + toBrokers.leastMillis(), last);
             answer = new Answer(jobMillis, askedNanos, loop.nanos(), false);
         }
     }
@@ -116,6 +116,10 @@ final class TickClock {
                         answer = new Answer(millis, askedNanos, loop.nanos(), true);
                     }
                 });
+    }
+
+    private static long clockAt(long timeOfDayMillis, Tick last) {
+        return timeOfDayMillis + last.clockAheadMillis();
     }
 
     private boolean isPrompt(long askedNanos) {

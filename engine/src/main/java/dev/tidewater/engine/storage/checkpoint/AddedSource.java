@@ -54,7 +54,7 @@ public record AddedSource(@Field(1) Source source, @Embedded SourcePosition posi
         // The records that it will take were sent after the topic grew, and so after any time that the range knows of.
         return new AddedSource(
                 source,
-                SourcePosition.at(segments)
+                SourcePosition.at(segments, Long.MAX_VALUE)
                         .withFloor(growth.cut().map(_ -> new SourceFloor(Optional.empty(), points)))
                         .withUnreadSince(closing.source().unreadSinceMillis()));
     }

@@ -185,6 +185,11 @@ public record Checkpoint(
                 .reduce(source.watermarkAt(Long.MAX_VALUE), Math::min);
     }
 
+    /** Records that wait for their turns in its state would be late by a higher watermark. It is the end of time if there are none. */
+    long watermarkOfHeldRecords() {
+        return broadcastPast.filter(BroadcastPast::mayHoldRecords).isPresent() ? source.watermark() : Long.MAX_VALUE;
+    }
+
     /** As if it had only this one of its sources. */
     public Checkpoint in(Source wanted) {
         if (wanted.generation() == 0) {
@@ -486,7 +491,7 @@ public record Checkpoint(
      * ends are forgotten.
      */
     public Checkpoint withOffsets(LongUnaryOperator change) {
-        return withSource(source.withOffsets(range.slice(), change));
+        return withSource(source.withOffsets(range.slice(), change, watermarkOfHeldRecords()));
     }
 
     /** The next input offset for one key. */

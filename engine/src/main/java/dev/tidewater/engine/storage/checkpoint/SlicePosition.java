@@ -11,4 +11,8 @@ import dev.tidewater.engine.wire.Field;
 public record SlicePosition(
         @Field(1) Slice slice,
         @Field(2) long offset,
-        @Field(3) long watermark) {}
+        @Field(3) long watermark) {
+    public boolean isAheadOf(long rangesOffset, long rangesWatermark) {
+        return offset > rangesOffset || watermark > rangesWatermark;
+    }
+}

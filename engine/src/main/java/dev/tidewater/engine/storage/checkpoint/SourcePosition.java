@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  *
  * @param offset the next input offset
  * @param watermark that of the partition at that offset, as far as the range has learnt it
- * @param leads the parts of the range that are ahead of the offset
+ * @param leads the parts of the range that are ahead of the offset, or of a watermark that waits for held records
  * @param readEnds what its owners have seen of the partition, at or beyond the offset. There are none until something has been read
  * @param futureRecords those that its owners have stopped before, at or beyond the offset
  * @param unreadSinceMillis for a table, a time before which no record from the offset on was appended; or 0.
@@ -54,17 +54,20 @@ public record SourcePosition(
                 Optional.empty());
     }
 
-    /** The same, given where each part of a slice goes on. */
-    static SourcePosition at(List<SlicePosition> segments) {
+    /**
+     * The same, given where each part of a slice goes on.
+     *
+     * @param mostWatermark see {@link Checkpoint#watermarkOfHeldRecords}
+     */
+    static SourcePosition at(List<SlicePosition> segments, long mostWatermark) {
         long lowest = segments.stream().mapToLong(SlicePosition::offset).min().orElseThrow();
         long highestThere = segments.stream()
                 .filter(segment -> segment.offset() == lowest)
                 .mapToLong(SlicePosition::watermark)
                 .max()
                 .orElseThrow();
-        List<SlicePosition> ahead =
-                segments.stream().filter(segment -> segment.offset() > lowest).toList();
-        return at(lowest, highestThere, ahead);
+        long watermark = Math.min(highestThere, mostWatermark);
+        return at(lowest, watermark, keeping(segments, segment -> segment.isAheadOf(lowest, watermark)));
     }
 
     /** Where the keys of a slice go on, given the closing checkpoints of the epochs that together held them. */
@@ -72,11 +75,13 @@ public record SourcePosition(
         List<SourcePosition> parts =
                 predecessors.stream().map(Checkpoint::source).toList();
         long offset = parts.stream().mapToLong(SourcePosition::offset).min().orElseThrow();
-        long watermark = parts.stream()
+        long highestThere = parts.stream()
                 .filter(part -> part.offset == offset)
                 .mapToLong(SourcePosition::watermark)
                 .max()
                 .orElseThrow();
+        long watermark =
+                predecessors.stream().mapToLong(Checkpoint::watermarkOfHeldRecords).reduce(highestThere, Math::min);
         List<SlicePosition> leads = new ArrayList<>();
         for (Checkpoint part : predecessors.stream()
                 .sorted(Comparator.comparing(Checkpoint::range))
@@ -84,7 +89,7 @@ public record SourcePosition(
             Stream.concat(
                             Stream.of(new SlicePosition(part.range().slice(), part.offset(), part.watermark())),
                             part.source().leads.stream())
-                    .filter(lead -> lead.offset() > offset && lead.slice().overlaps(bounds))
+                    .filter(lead -> lead.isAheadOf(offset, watermark) && lead.slice().overlaps(bounds))
                     .forEach(lead -> leads.add(
                             new SlicePosition(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
         }
@@ -109,7 +114,7 @@ public record SourcePosition(
         return new SourcePosition(
                 newOffset,
                 newWatermark,
-                keeping(leads, lead -> lead.offset() > newOffset),
+                keeping(leads, lead -> lead.isAheadOf(newOffset, newWatermark)),
                 LeaderEpochEnd.from(newOffset, readEnds),
                 keeping(futureRecords, record -> record.offset() >= newOffset),
                 unreadSinceMillis,
@@ -256,12 +261,12 @@ public record SourcePosition(
                 .map(from -> new Slice(from, Objects.requireNonNull(bounds.higher(from))));
     }
 
-    SourcePosition withOffsets(Slice slice, LongUnaryOperator change) {
+    SourcePosition withOffsets(Slice slice, LongUnaryOperator change, long mostWatermark) {
         List<SlicePosition> moved = segmentsOf(slice).stream()
                 .map(segment ->
                         new SlicePosition(segment.slice(), change.applyAsLong(segment.offset()), segment.watermark()))
                 .toList();
-        return at(moved)
+        return at(moved, mostWatermark)
                 .withFloor(floor.map(it -> it.changedBy(change, LongUnaryOperator.identity())))
                 .loadingUntil(loadEnd)
                 .withPendingTombstones(pendingTombstones)

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.call.JobCall;
@@ -31,7 +32,8 @@ final class RangeKeys {
         this.layout = layout;
         this.history = layout.historyOf(start.epoch(), start.range());
         this.start = start;
-        this.mayHaveKeysAhead = !start.added().isEmpty()
+        boolean takesTurns = start.broadcastPast().flatMap(BroadcastPast::turns).isPresent();
+        this.mayHaveKeysAhead = (!start.added().isEmpty() || takesTurns)
                 && start.segments().stream().anyMatch(segment -> segment.watermark() > start.watermark());
     }
 
@@ -67,7 +69,7 @@ final class RangeKeys {
         return start.watermarkOf(hash);
     }
 
-    /** With several sources, a key can have an event in one while the range has yet to catch up with it in another. */
+    /** With several sources, a key can have an event in one while the range has yet to catch up with it in another. Or the range may wait for other keys' turns. */
     Watermark watermarkForEventOf(KeyHandle key, Watermark ofRange) {
         return mayHaveKeysAhead ? ofRange.raisedTo(leastWatermarkOf(key)) : ofRange;
     }
