@@ -745,6 +745,7 @@
 - [TZ5. A restore forgets where its gap began](bugs/bug-TZ5-a-restore-forgets-a-confirmed-end.md)
 - [TZ6. A controller that starts writes no ticks until one leads](bugs/bug-TZ6-no-ticks-before-a-leader.md)
 - [TZ7. A timer in a gap misses a broadcast change](bugs/bug-TZ7-a-timer-in-a-gap-misses-a-change.md)
+- [TZ8. A merge makes held records late](bugs/bug-TZ8-a-merge-makes-held-records-late.md)
 - [U1. The trial of keys refused a sound job for good, even from its own savepoint](bugs/bug-U1-sound-keys-refused.md)
 - [U2. An upgrade could still lose or misread values through a oneof, a Protobuf enum or a JSON set](bugs/bug-U2-changes-that-descriptions-missed.md)
 - [U3. A field that was given up could come back where its type was used a second time](bugs/bug-U3-field-returns-by-another-path.md)

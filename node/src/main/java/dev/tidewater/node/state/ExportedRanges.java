@@ -92,8 +92,11 @@ final class ExportedRanges implements StartPositions {
         SlicePosition whole = leadOf(line);
         List<SlicePosition> leads =
                 ahead.stream().map(ExportLine::of).map(ExportedRanges::leadOf).toList();
-        if (leads.stream().anyMatch(lead -> !whole.slice().covers(lead.slice()) || !lead.isAheadOf(whole.offset(), whole.watermark()))) {
-            throw new IllegalArgumentException("what is ahead must lie within its range, and have a higher offset or watermark");
+        if (leads.stream()
+                .anyMatch(lead ->
+                        !whole.slice().covers(lead.slice()) || !lead.isAheadOf(whole.offset(), whole.watermark()))) {
+            throw new IllegalArgumentException(
+                    "what is ahead must lie within its range, and have a higher offset or watermark");
         }
         Stream.concat(Stream.of(whole), leads.stream())
                 .forEach(position -> highestWatermarks.merge(input.stage(), position.watermark(), Math::max));

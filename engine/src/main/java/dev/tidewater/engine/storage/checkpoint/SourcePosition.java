@@ -80,8 +80,9 @@ public record SourcePosition(
                 .mapToLong(SourcePosition::watermark)
                 .max()
                 .orElseThrow();
-        long watermark =
-                predecessors.stream().mapToLong(Checkpoint::watermarkOfHeldRecords).reduce(highestThere, Math::min);
+        long watermark = predecessors.stream()
+                .mapToLong(Checkpoint::watermarkOfHeldRecords)
+                .reduce(highestThere, Math::min);
         List<SlicePosition> leads = new ArrayList<>();
         for (Checkpoint part : predecessors.stream()
                 .sorted(Comparator.comparing(Checkpoint::range))
@@ -89,7 +90,8 @@ public record SourcePosition(
             Stream.concat(
                             Stream.of(new SlicePosition(part.range().slice(), part.offset(), part.watermark())),
                             part.source().leads.stream())
-                    .filter(lead -> lead.isAheadOf(offset, watermark) && lead.slice().overlaps(bounds))
+                    .filter(lead ->
+                            lead.isAheadOf(offset, watermark) && lead.slice().overlaps(bounds))
                     .forEach(lead -> leads.add(
                             new SlicePosition(lead.slice().intersect(bounds), lead.offset(), lead.watermark())));
         }
