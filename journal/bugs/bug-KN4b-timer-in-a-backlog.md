@@ -11,9 +11,10 @@ With steps alone, 12 of the first 200 seeds of the twins' trait `LOOKUP_BY_A_TIM
 | A step that kept a record on time had that record's due time, but the cut of the step before it. The two were joined, so the earlier timers waited too. | The step takes the record's cut. |
 | A range that reads several partitions made that step at its own watermark. In a backlog that is far behind the partition's, so a late record held up all the timers after its time. | The step is no lower than the watermark that the record met. A table's late change is checked against the time from which it counts. |
 | Such a range fixes its watermark for a whole batch, and its progress went by the records. So the progress overtook the timers that those had fired. | The progress waits for the mark. |
-| It took all of its home partition before one that was added. A key's events then ran seconds ahead of its timers. | A range with timers takes its records [in the order of their cuts](../decisions/reading-in-the-order-of-cuts.md). |
+| A late record sets a timer in the past, which lowers the range's mark for a moment. The progress went out with that mark, though it belonged to a higher one. | It is left out until the mark is back. |
+| A range took all of its home partition before one that was added. A key's events then ran seconds ahead of its timers. | A range with timers takes its records [in the order of their cuts](../decisions/reading-in-the-order-of-cuts.md). |
 
-The twins could not draw the last, since none of their functions passed on both events and timers. The trait `EVENTS_AND_TIMERS_AFTER_A_GROWTH` does, and failed in 11 of 16 seeds with the other three mended.
+The twins could not draw the last, since none of their functions passed on both events and timers. The trait `EVENTS_AND_TIMERS_AFTER_A_GROWTH` does, and failed in 11 of 16 seeds with the first three mended.
 Three of the 12 seeds had a table's late change in a gap, whose timestamp could not be true. The rule for timers in a gap now covers those, and a fourth whose timer had run at level 2.
 
 **Wrong guess.** "A timer behind a `keyBy` needs its key's floor, and not its range's." The range's floor is right once nothing is released ahead of its timers.

@@ -77,6 +77,10 @@ They also missed [TB5](../bugs/bug-TB5-late-record-overtakes-after-a-growth.md),
 
 A second reader accepted the last three changes. After them, a join was also allowed to count a held change by its timestamp if a node's clock has jumped, since the design keeps that rule for leaps.
 
+Two later changes have had no second reader:
+- **A raise counts from when the level is in force.** The status shows a level as soon as it is required. In seed 67 of 21eb6f1ce the workers were down, so the raise waited 17 s for their moves. The check held that backlog to level 3, and reported a miss by a sender that was 64 ms slow. The job was right.
+- **A leap excuses only the joins that it can reach.** Some clock must have jumped between the event's arrival and its result, or a node must have started in that time after an earlier jump. With jumps alone, 7 of 40 seeds failed, and all passed once such starts counted: a node that starts brings its wrong clock, or goes a minute past a stored time.
+
 ## What it leaves out
 - A stream with late records grows only once, after a quiet second and under a leader's eyes. Otherwise [nobody can know](../../docs/guarantees.md#what-the-job-cannot-know) which records came first.
 - All senders learn of a growth at once.

@@ -6,6 +6,8 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Service;
+import dev.tidewater.api.ServiceException;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
@@ -43,12 +45,27 @@ class LookupsAfterAGrowthTest {
         }
     }
 
+    /** Marks are then sent in the middle of a batch. */
+    private static Flow<String, String> slowed(Flow<String, String> events) {
+        Service<String, String> echo =
+                Service.<String, String>of("echo", request -> request).withTimeout(Duration.ofMillis(50));
+        return events.byKey(Codecs.STRING).process("slow", (_, millis, context, out) -> {
+            try {
+                out.accept(context.call(echo, millis));
+            } catch (ServiceException _) {
+                out.accept(millis);
+            }
+        });
+    }
+
     private static final class Staged extends StagedPrices {
         Staged(boolean isBehindAKeyBy) {
             Pipeline pipeline = new Pipeline();
             Flow<String, String> events = pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                     .eventTime(EventTime.<String>of(Long::parseLong, Duration.ZERO)));
-            (isBehindAKeyBy ? events.keyBy(_ -> "all", Codecs.STRING, Codecs.STRING) : events.byKey(Codecs.STRING))
+            (isBehindAKeyBy
+                            ? slowed(events).keyBy(_ -> "all", Codecs.STRING, Codecs.STRING)
+                            : events.byKey(Codecs.STRING))
                     .process("reminder", new Reminder())
                     .join(PRICES, _ -> "key", (millis, row) -> Long.parseLong(millis) * PER_ROUND + priceOf(row))
                     .to(COUNTS);
@@ -74,8 +91,7 @@ class LookupsAfterAGrowthTest {
                     send(keyIn(0), "" + round);
                     send(keyIn(0), LATE);
                     send(keyIn(1), "" + round);
-                    // With these, marks are sent in the middle of a batch.
-                    IntStream.range(0, 200).forEach(_ -> send(keyIn(1), LATE));
+                    IntStream.range(0, 5).forEach(_ -> send(keyIn(1), LATE));
                     pass(1);
                 }
             });

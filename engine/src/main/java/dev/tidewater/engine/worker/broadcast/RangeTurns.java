@@ -63,6 +63,7 @@ public final class RangeTurns {
     private long watermarkWithNoCut = WatermarkRule.NONE;
 
     private long progressMillis = WatermarkRule.NONE;
+    private long markOfProgress = WatermarkRule.NONE;
     private Turn lastEncoded = Turn.NONE;
     private byte[] lastBytes = Turn.FORMAT.encode(Turn.NONE);
 
@@ -174,12 +175,14 @@ public final class RangeTurns {
      * For a mark: the range will send no new cut whose turn is due before this.
      *
      * @param hasFiredAll whether its mark is as high as its watermark. If not, the progress must wait for that
+     * @return {@link WatermarkRule#NONE} while a timer that was set in the past keeps the mark below the one that the progress belongs to
      */
     public long nextProgress(boolean hasFiredAll, long mark) {
         if (hasFiredAll) {
             progressMillis = Math.max(progressMillis, source.progressMillis(mark));
+            markOfProgress = mark;
         }
-        return behindJoin.applyAsLong(progressMillis);
+        return mark < markOfProgress ? WatermarkRule.NONE : behindJoin.applyAsLong(progressMillis);
     }
 
     /** Those that must go with a mark to a later stage. */
