@@ -10,4 +10,4 @@ Found by `BroadcastTurnsTest`, whose seed 14 met such a merge once the fix of [T
 
 **Not tried.** A restore that gives such a stage another number of partitions takes the highest watermark of those that its keys come from, whatever they hold.
 
-**Tests.** That seed, and `CheckpointTest.aMergeMakesNoHeldRecordLateAndLowersNoKeysWatermark`.
+**Tests.** `HeldRecordsMergeTest`, on checkpoints alone. The seed meets the merge in b68d991bc, but later changes of timing have moved it.

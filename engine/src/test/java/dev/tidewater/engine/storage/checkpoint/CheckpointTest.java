@@ -17,8 +17,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointTest {
     private static final Range WHOLE = Range.whole(3);
@@ -59,27 +57,6 @@ class CheckpointTest {
                         .source()
                         .confirmation())
                 .isEmpty();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {110, 120, 130})
-    void aMergeMakesNoHeldRecordLateAndLowersNoKeysWatermark(long holdersOffset) {
-        BroadcastPast.Turns holding = new BroadcastPast.Turns(TurnFloors.NONE, List.of(), true, 0);
-        Checkpoint holder = low.advancedTo(holdersOffset, 5)
-                .withBroadcastPast(Optional.of(BroadcastPast.NONE.with(Optional.empty(), Optional.of(holding))));
-
-        Checkpoint merged = Checkpoint.inherit(new Epoch(4), WHOLE, List.of(holder, high.advancedTo(120, 9)));
-
-        for (Checkpoint each : List.of(
-                merged,
-                merged.advancedTo(140, 5),
-                merged.withOffsets(_ -> 0),
-                Checkpoint.inherit(new Epoch(5), WHOLE, List.of(merged.advancedTo(140, 5))))) {
-            assertThat(each.watermark()).isEqualTo(5);
-            assertThat(each.watermarkOf(999)).isEqualTo(5);
-            assertThat(each.watermarkOf(1000)).isEqualTo(9);
-        }
-        assertThat(merged.advancedTo(140, 9).source().leads()).isEmpty();
     }
 
     @Test
