@@ -12,6 +12,7 @@ With steps alone, 12 of the first 200 seeds of the twins' trait `LOOKUP_BY_A_TIM
 | A range that reads several partitions made that step at its own watermark. In a backlog that is far behind the partition's, so a late record held up all the timers after its time. | The step is no lower than the watermark that the record met. A table's late change is checked against the time from which it counts. |
 | Such a range fixes its watermark for a whole batch, and its progress went by the records. So the progress overtook the timers that those had fired. | The progress waits for the mark. |
 | A late record sets a timer in the past, which lowers the range's mark for a moment. The progress went out with that mark, though it belonged to a higher one. | It is left out until the mark is back. |
+| A range holds its watermark still while a timer in processing time is under way, such as a join's. Held records went on meanwhile, past their steps. | Their turns stand still too. |
 | A range took all of its home partition before one that was added. A key's events then ran seconds ahead of its timers. | A range with timers takes its records [in the order of their cuts](../decisions/reading-in-the-order-of-cuts.md). |
 
 The twins could not draw the last, since none of their functions passed on both events and timers. The trait `EVENTS_AND_TIMERS_AFTER_A_GROWTH` does, and failed in 11 of 16 seeds with the first three mended.
@@ -24,4 +25,4 @@ With sound clocks, a window in the first stage then gave the results of calm, af
 But timers then shared [BV6a](bug-BV6a-a-wrong-clock-that-nobody-saw.md): a window that a slow sender closed missed an acknowledged change, which it sees in d85756c7. So the attempt was undone.
 `BroadcastStagesTest.aWindowMissesNoChangeIfItIsClosedByASenderWhoseClockFellBehindInTheOutage` showed that.
 
-**Tests.** Both traits, `LookupsAfterAGrowthTest`, `TurnStepsTest`, `BroadcastTurnsTest` and `BroadcastStagesTest.aWindowInABacklogSeesTheRowsOfCalm`.
+**Tests.** Both traits, `LookupsAfterAGrowthTest`, `TurnStepsTest`, `BroadcastTurnsTest` and `BroadcastStagesTest.aWindowInABacklogSeesTheRowsOfCalm`. Only the twins cover the two rules about progress, which have no planted bug.

@@ -70,6 +70,7 @@ final class RangeTimers implements TimerSchedule {
     private @Nullable KeyedTimer lastFired;
 
     private int lastFiredGrain;
+    private long frozenTurnMillis = Long.MAX_VALUE;
 
     RangeTimers(
             TaskContext taskContext,
@@ -108,6 +109,15 @@ final class RangeTimers implements TimerSchedule {
             prompt = newQueue.apply(TimerFilter.PROMPT);
             afterInput = newQueue.apply(TimerFilter.AFTER_INPUT);
         }
+    }
+
+    /** Says that the watermark stands still for now. No held record may then go on that a higher one would have preceded. */
+    void freezeTurns() {
+        frozenTurnMillis = order.aheadLimitMillis();
+    }
+
+    void thawTurns() {
+        frozenTurnMillis = Long.MAX_VALUE;
     }
 
     @Override
@@ -149,7 +159,7 @@ final class RangeTimers implements TimerSchedule {
 
     @Override
     public Optional<KeyedTimer> firstDue(long watermark, DueTimes times, int eventHash) {
-        Optional<KeyedTimer> turn = turns.firstDue(order.dueLimitMillis());
+        Optional<KeyedTimer> turn = turns.firstDue(turnLimitMillis());
         if (isTurnDue() && !order.capsWatermark()) {
             return turn;
         }
@@ -265,7 +275,7 @@ final class RangeTimers implements TimerSchedule {
     /** The same for those in processing time that go before the next event, whatever its key. */
     void lookAhead(DueTimes times, Predicate<KeyedTimer> taker) {
         if (isTurnDue()) {
-            lookAhead(turns, order.aheadLimitMillis(), taker);
+            lookAhead(turns, Math.min(order.aheadLimitMillis(), frozenTurnMillis), taker);
             return;
         }
         if (afterInput != null) {
@@ -408,7 +418,11 @@ final class RangeTimers implements TimerSchedule {
     }
 
     private boolean isTurnDue() {
-        return turns.earliestMillis() != Long.MAX_VALUE && turns.earliestMillis() <= order.dueLimitMillis();
+        return turns.earliestMillis() != Long.MAX_VALUE && turns.earliestMillis() <= turnLimitMillis();
+    }
+
+    private long turnLimitMillis() {
+        return Math.min(order.dueLimitMillis(), frozenTurnMillis);
     }
 
     private boolean mayHoldRecordsOf(KeyHandle key) {

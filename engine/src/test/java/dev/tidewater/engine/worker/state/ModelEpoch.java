@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyState;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
@@ -36,7 +37,7 @@ final class ModelEpoch implements PageSource {
         this.memory = memory;
         this.random = new Random(seed);
         this.backend = memory.newBackend(this);
-        this.call = memory.newCalls().newCall(this::await, () -> {}, _ -> {});
+        this.call = memory.newCalls().newCall(this::await, () -> {}, _ -> {}, KeySpelling.CANONICAL);
     }
 
     /** A later epoch of the same keys, whose source has all that this one has applied. */
