@@ -15,6 +15,7 @@ import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.input.Arrivals;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.JoinInput;
@@ -62,6 +63,7 @@ public final class RangeTurns {
     private long watermarkWithNoCut = WatermarkRule.NONE;
 
     private long progressMillis = WatermarkRule.NONE;
+    private long markOfProgress = WatermarkRule.NONE;
     private Turn lastEncoded = Turn.NONE;
     private byte[] lastBytes = Turn.FORMAT.encode(Turn.NONE);
 
@@ -136,6 +138,11 @@ public final class RangeTurns {
         return Optional.ofNullable(sent);
     }
 
+    /** Empty unless the range reads one of the job's inputs, and has event time. */
+    public Optional<Arrivals> arrivals() {
+        return hasEventTime && source instanceof InputTurns input ? Optional.of(input) : Optional.empty();
+    }
+
     public boolean holdsRecords() {
         return sent != null && sent.holdsRecords();
     }
@@ -168,12 +175,14 @@ public final class RangeTurns {
      * For a mark: the range will send no new cut whose turn is due before this.
      *
      * @param hasFiredAll whether its mark is as high as its watermark. If not, the progress must wait for that
+     * @return {@link WatermarkRule#NONE} while a timer that was set in the past keeps the mark below the one that the progress belongs to
      */
-    public long nextProgress(boolean hasFiredAll) {
+    public long nextProgress(boolean hasFiredAll, long mark) {
         if (hasFiredAll) {
-            progressMillis = Math.max(progressMillis, source.progressMillis());
+            progressMillis = Math.max(progressMillis, source.progressMillis(mark));
+            markOfProgress = mark;
         }
-        return behindJoin.applyAsLong(progressMillis);
+        return mark < markOfProgress ? WatermarkRule.NONE : behindJoin.applyAsLong(progressMillis);
     }
 
     /** Those that must go with a mark to a later stage. */
@@ -227,9 +236,17 @@ public final class RangeTurns {
     /**
      * Says that a call has taken effect. A later stage may hold what it has sent, and its watermark must then wait too.
      *
+     * @param met the watermark that its event met in its own partition
      * @param firstSentMillis the earliest time of what it has passed its turn on with, or the end of time
      */
-    void onTaken(int hash, Track track, Turn turn, Watermark watermark, long firstSentMillis, CallTimes times) {
+    void onTaken(
+            int hash,
+            Track track,
+            Turn turn,
+            Watermark watermark,
+            Watermark met,
+            long firstSentMillis,
+            CallTimes times) {
         boolean hasSent = firstSentMillis != Long.MAX_VALUE;
         if (hasSent && turn.seesMoreThan(reached.highest())) {
             shared.joins().wantProgress();
@@ -248,7 +265,19 @@ public final class RangeTurns {
         }
         passedWatermark = Math.max(passedWatermark, watermark.atLeast());
         if (hasSent && hasEventTime && turn.dueMillis() != Turn.NONE.dueMillis()) {
-            steps.awaitAbove(Math.max(passedWatermark, Math.max(firstSentMillis, Long.MIN_VALUE + 1) - 1), turn);
+            keepOnTime(firstSentMillis, sent == null ? turn : reached.highest(), met);
+        }
+    }
+
+    /**
+     * Has the watermark wait for a record that was sent, but no sooner than it would in calm. In a backlog, the range's watermark can be far
+     * behind that of the record's partition, and a record that is late there must not hold up the timers that came before it.
+     */
+    private void keepOnTime(long millis, Turn turn, Watermark met) {
+        long watermark = Math.max(passedWatermark, Math.max(millis, Long.MIN_VALUE + 1) - 1);
+        // The exact one may cost a call of the job's function.
+        if (!steps.awaitsAbove(Math.max(watermark, met.atLeast()), turn)) {
+            steps.awaitAbove(Math.max(watermark, met.millis()), turn);
         }
     }
 
