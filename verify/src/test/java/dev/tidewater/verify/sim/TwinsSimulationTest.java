@@ -46,9 +46,9 @@ class TwinsSimulationTest {
                 .isPositive();
     }
 
-    /** KN4b keeps this trait out of the seeds above, but it explains only later rows. */
+    /** A timer can go wrong in more ways than one seed of a round shows. */
     @Test
-    void aTimersLookupMissesNoChange() {
+    void aTimersLookupSeesTheRowsOfCalm() {
         Campaign campaign = Campaign.run(
                 seed -> new TwinsSimulation(seed, Trait.LOOKUP_BY_A_TIMER),
                 113,
@@ -58,7 +58,7 @@ class TwinsSimulationTest {
 
         assertThat(campaign.failures())
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
-                .allMatch(failure -> failure.contains("BROADCAST_LOOKUP sees a later change"));
+                .isEmpty();
     }
 
     @TestFactory

@@ -95,7 +95,7 @@ final class Batch {
         }
         return items.stream().collect(Collectors.groupingBy(Item::key)).entrySet().stream()
                 .flatMap(ofKey -> apply(index, ofKey.getKey(), ofKey.getValue(), payments).stream())
-                .map(item -> step.waitsForTheWatermark() ? waitingForItsTurn(index, item) : item)
+                .map(item -> step.holdsEveryRecord() ? waitingForItsTurn(index, item) : item)
                 .toList();
     }
 
@@ -116,6 +116,9 @@ final class Batch {
                 windows(step, key, inTurn(items.stream()));
             case SESSION, SESSION_BY_TIMERS -> sessions(key, inTurn(items.stream()));
             case ERASED_WINDOW -> windows(step, key, withErasures(key, items));
+            case REMINDER ->
+                Stream.concat(items.stream(), map(items, item -> reminderOf(index, item)).stream())
+                        .toList();
             case EXPIRING_STATE -> recall(items);
             case WATCHDOG -> {
                 boolean keptUp =
@@ -124,6 +127,11 @@ final class Batch {
                 yield items;
             }
         };
+    }
+
+    private Item reminderOf(int index, Item item) {
+        long millis = item.millis() + Step.GAP.toMillis();
+        return waitingForItsTurn(index, Item.onTime(item.key(), Step.reminded(item.text()), millis, item.source()));
     }
 
     /** A stage's watermark is its own partition's at the source. Further on it is the lowest of all that lead there. */
@@ -167,7 +175,8 @@ final class Batch {
         Recipe earlier = recipe.before(index);
         boolean isDirect = !earlier.has(Step.REKEY) && !earlier.waitsForTheWatermark();
         return map(items, item -> {
-            RowRules.Permitted permitted = rules.forLookup(tariffs, item.cause(), isDirect);
+            boolean isByATimer = Step.isReminder(item.text()) || earlier.has(Step::holdsEveryRecord, _ -> true);
+            RowRules.Permitted permitted = rules.forLookup(tariffs, item.cause(), isDirect, isByATimer);
             boolean hasChoice = permitted.least() < permitted.most();
             coverage.reached(hasChoice ? TwinSituation.LOOKUP_WITH_A_CHOICE : TwinSituation.LOOKUP_WITH_ONE_RIGHT_ROW);
             history.gaps().around(item.source()).ifPresent(_ -> coverage.reached(TwinSituation.LOOKUP_IN_A_GAP));
@@ -184,7 +193,8 @@ final class Batch {
                     .anyMatch(it -> it.sentMillis() > use.sentMillis() && it.sentMillis() < use.arrivalMillis())) {
                 coverage.reached(TwinSituation.USE_OVERTAKEN_BY_A_CHANGE);
             }
-            return withChosenRow(index, item, rules.forJoin(plans, use));
+            return withChosenRow(
+                    index, item, rules.forJoin(plans, use, observed.choices().reportMillisOf(index, item)));
         });
     }
 
