@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.log.UnfinishedTerm;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.ScatteredOutputs;
+import dev.tidewater.engine.controller.remedies.LateFiler;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.controller.storage.ReportedFloors;
@@ -66,6 +67,7 @@ final class GarbageCollector {
     private final ControlCopies copies;
     private final StageTrimmer stages;
     private final ReportedFloors floors;
+    private final LateFiler lateFiler;
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
 
     /** The deletions of the last sweep, if they had to wait. */
@@ -80,7 +82,9 @@ final class GarbageCollector {
             StoreAudit audit,
             SavepointTaker savepoints,
             ControlCopies copies,
-            ReportedFloors floors) {
+            ReportedFloors floors,
+            LateFiler lateFiler) {
+        this.lateFiler = lateFiler;
         this.floors = floors;
         this.copies = copies;
         this.savepoints = savepoints;
@@ -262,6 +266,7 @@ final class GarbageCollector {
                             Stream.concat(audited.stream(), latest.stream()).toList())
                     .ifPresent(roots -> delete(garbageAmong(listing, roots)));
             replaceScatterNotes(listing);
+            delete(lateFiler.garbageAmong(listing));
         }
     }
 

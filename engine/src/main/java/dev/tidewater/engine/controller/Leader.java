@@ -25,6 +25,7 @@ import dev.tidewater.engine.controller.remedies.FeatureLevelRaiser;
 import dev.tidewater.engine.controller.remedies.GrowthFollower;
 import dev.tidewater.engine.controller.remedies.HungCalls;
 import dev.tidewater.engine.controller.remedies.JournalReplacer;
+import dev.tidewater.engine.controller.remedies.LateFiler;
 import dev.tidewater.engine.controller.remedies.LostTails;
 import dev.tidewater.engine.controller.remedies.Remedies;
 import dev.tidewater.engine.controller.remedies.RepeatedResults;
@@ -122,7 +123,9 @@ final class Leader implements RpcEndpoint.Handler {
         this.savepoints = new SavepointTaker(context, heartbeats, guard);
         this.copies = new ControlCopies(context);
         this.audit = new StoreAudit(context, heartbeats, guard, markers, copies, savepoints::failIfItNeeds);
-        GarbageCollector collector = new GarbageCollector(context, heartbeats, audit, savepoints, copies, floors);
+        LateFiler lateFiler = new LateFiler(context);
+        GarbageCollector collector =
+                new GarbageCollector(context, heartbeats, audit, savepoints, copies, floors, lateFiler);
         this.admissions = new Admissions(context, challenges, collector::jobRoots);
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
         this.assignments = new Assignments(context, heartbeats);
@@ -173,6 +176,7 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onTick(closingTerms::tick);
         parts.onTick(remedies::tick);
         parts.onStart(lostTails::start).onTick(lostTails::tick).reporting(lostTails::problems);
+        parts.onTick(lateFiler::tick);
         parts.reporting(audit::problems);
         parts.onStart(copies::start);
         parts.onStart(repeats::start).reporting(repeats::problems);

@@ -55,6 +55,9 @@ public enum Feature {
      */
     TICKS(3),
 
+    /** A control log that is full of late ends moves them to the store. An older build would not look for those terms' late batches. */
+    FILED_ENDS(3),
+
     /** A record between stages may be the partial aggregate of several. An older build would take it for a bad record. */
     PARTIAL_AGGREGATES(1),
     /** A table loads the rows that lie on partitions which their keys had before the topic grew. */

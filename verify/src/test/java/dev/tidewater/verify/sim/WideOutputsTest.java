@@ -2,6 +2,7 @@ package dev.tidewater.verify.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.controller.log.LateFile;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Command;
@@ -20,6 +21,11 @@ class WideOutputsTest extends StagedCounts {
     private static final int WORKERS = 12;
     private static final int PARTITIONS = 1_000;
 
+    /** Their product is a little more than the control log has room for. With no common divisor, every term may write every partition. */
+    private static final int OVERFILLING_WORKERS = 40;
+
+    private static final int OVERFILLING_PARTITIONS = 7_001;
+
     private long searches;
 
     @Test
@@ -30,7 +36,7 @@ class WideOutputsTest extends StagedCounts {
                 recordBytes.accept(record.value().length);
             }
         });
-        startFleet();
+        startFleet(WORKERS, PARTITIONS);
 
         Runnable bringBack = cluster.kafka().takeOffline(COUNTS.topic());
         restart(cluster.workers());
@@ -52,7 +58,7 @@ class WideOutputsTest extends StagedCounts {
     @Test
     void anOfflineOutputIsNotAskedAgainAndAgainForEveryFencedTerm() {
         cluster.tap((_, ports) -> countingSearches(ports));
-        startFleet();
+        startFleet(WORKERS, PARTITIONS);
         cluster.workers().forEach(Machine::kill);
         cluster.kafka()
                 .partitions(Cluster.TOPICS.journal())
@@ -103,6 +109,77 @@ class WideOutputsTest extends StagedCounts {
         assertThat(problems()).isEmpty();
     }
 
+    @Test
+    void aRestartThatOverfillsTheControlLogWaitsForNoStampAndALateResultIsStillReportedOnce() {
+        long producerId = restartWithEndsInAFile();
+        // The new leader must do with what a restatement says.
+        only(Cluster.TOPICS.control())
+                .trim(only(Cluster.TOPICS.control()).extent().end());
+        pass(2);
+        restart(cluster.controllers());
+
+        cluster.kafka().partitions(COUNTS.topic()).getLast().electUncleanly(0, (_, _) -> {});
+        cluster.kafka()
+                .partitions(COUNTS.topic())
+                .getLast()
+                .writeIdempotently(producerId, new Entry(new byte[1], new byte[1], List.of()));
+        world.timeline().runUntil(() -> problems().toString().contains("accept-loss"), 90 * Timeline.SECONDS);
+
+        assertThat(problems())
+                .singleElement()
+                .asString()
+                .contains("counts-" + (OVERFILLING_PARTITIONS - 1) + " has 1 of their records");
+        order(new Remedy.AcceptLoss());
+        restart(cluster.controllers());
+        pass(60);
+        assertThat(problems()).isEmpty();
+        assertThat(lateFiles()).isEmpty();
+    }
+
+    @Test
+    void aFileOfEndsThatTheStoreHasLostIsReportedUntilThatIsAccepted() {
+        restartWithEndsInAFile();
+        String name = lateFiles().getFirst();
+
+        cluster.store().names().remove(name);
+        pass(30);
+
+        assertThat(problems()).singleElement().asString().contains(name, "accept-loss");
+        order(new Remedy.AcceptLoss());
+        pass(10);
+        assertThat(problems()).isEmpty();
+    }
+
+    /** Returns the producer id of a term whose ends have moved to the store. */
+    private long restartWithEndsInAFile() {
+        startFleet(OVERFILLING_WORKERS, OVERFILLING_PARTITIONS);
+        cluster.controllers().forEach(Machine::kill);
+        List<SimPartition> journals = cluster.kafka().partitions(Cluster.TOPICS.journal());
+        List<Long> kept = journals.stream().map(SimPartition::writtenEnd).toList();
+        pass(4);
+        cluster.workers().forEach(Machine::kill);
+        for (int index = 0; index < journals.size(); index++) {
+            journals.get(index).truncate(kept.get(index));
+            journals.get(index).electUncleanly(0, (_, _) -> {});
+        }
+        cluster.machines().forEach(cluster::boot);
+        pass(12);
+
+        assertThat(operator.status().orElseThrow().workers())
+                .hasSize(OVERFILLING_WORKERS)
+                .allMatch(worker -> worker.term().number() > OVERFILLING_WORKERS);
+        assertThat(problems()).isEmpty();
+        assertThat(lateFiles()).hasSize(1);
+        byte[] file = cluster.store().bytesOf(lateFiles().getFirst()).orElseThrow();
+        return LateFile.Content.FORMAT.decode(file).ends().getFirst().shared().producerId();
+    }
+
+    private List<String> lateFiles() {
+        return cluster.store().names().stream()
+                .filter(name -> name.contains(".late."))
+                .toList();
+    }
+
     private void loseACommitWhoseResultHasNotArrived() {
         SimPartition journal = only(Cluster.TOPICS.journal());
         cluster.controllers().forEach(Machine::kill);
@@ -125,15 +202,15 @@ class WideOutputsTest extends StagedCounts {
         });
     }
 
-    private void startFleet() {
+    private void startFleet(int workers, int partitions) {
         Trace.silence();
-        cluster.kafka().grow(INPUT, WORKERS);
-        cluster.kafka().grow(COUNTS.topic(), PARTITIONS);
+        cluster.kafka().grow(INPUT, workers);
+        cluster.kafka().grow(COUNTS.topic(), partitions);
         cluster.controllers().forEach(cluster::boot);
-        cluster.ensureWorkers(WORKERS);
+        cluster.ensureWorkers(workers);
         operator.watch();
         pass(5);
-        operator.client().command(new Command.Rescale(WORKERS), _ -> {});
+        operator.client().command(new Command.Rescale(workers), _ -> {});
         pass(5);
         assertThat(problems()).isEmpty();
     }

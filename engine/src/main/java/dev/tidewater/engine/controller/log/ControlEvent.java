@@ -250,6 +250,14 @@ public sealed interface ControlEvent {
     @Case(37)
     record EndChecked(@Field(1) LoggedTails.Unchecked end) implements OfTails {}
 
+    /** The late ends of some terms have moved from the log to the store. */
+    @Case(1050)
+    record EndsFiled(@Field(1) LateFile file) implements OfTails {}
+
+    /** No batch of its terms can arrive any more, or an operator has given up looking. */
+    @Case(1051)
+    record FileChecked(@Field(1) String name) implements OfTails {}
+
     /**
      * An operator has accepted every loss that is logged.
      *

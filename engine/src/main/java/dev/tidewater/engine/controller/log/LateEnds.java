@@ -50,7 +50,7 @@ public record LateEnds(
                 .toList();
     }
 
-    Stream<LoggedTails.Unchecked> unpack() {
+    public Stream<LoggedTails.Unchecked> unpack() {
         return IntStream.range(0, indexes.size())
                 .mapToObj(row -> new SequenceEnd(
                         new Partition(shared.topic(), indexes.get(row).intValue()),

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -50,12 +51,13 @@ public final class LoggedTails {
             @Field(6) List<Term> acceptedTerms,
             @Field(90) List<Partition> unsurveyed,
             @Field(155) List<LateEnds> late,
-            @Field(260) List<Term> goneTerms) {}
+            @Field(260) List<Term> goneTerms,
+            @Field(1050) List<LateFile> files) {}
 
     /** A restatement holds them all, in one record. */
     private static final int MAX_UNCHECKED = 4_096;
 
-    /** These come to about 3 MB. */
+    /** These come to about 3 MB. Then they move to a {@link LateFile}. */
     private static final int MAX_LATE = 1 << 18;
 
     private final Receipts receipts = new Receipts();
@@ -66,10 +68,12 @@ public final class LoggedTails {
 
     private final Set<Unchecked> unchecked = new LinkedHashSet<>();
     private final Map<Term, Set<Unchecked>> late = new LinkedHashMap<>();
+    private final Map<String, LateFile> files = new LinkedHashMap<>();
     private final List<LostCommits> lostCommits = new ArrayList<>();
     private final Set<Term> acceptedTerms = new LinkedHashSet<>();
     private final Set<Term> goneTerms = new LinkedHashSet<>();
     private final Set<Partition> unsurveyed = new LinkedHashSet<>();
+    private int lateCount;
 
     static LoggedTails of(Restated restated) {
         LoggedTails tails = new LoggedTails();
@@ -82,6 +86,7 @@ public final class LoggedTails {
         tails.goneTerms.addAll(restated.goneTerms());
         tails.unsurveyed.addAll(restated.unsurveyed());
         restated.late().forEach(tails::addLate);
+        restated.files().forEach(file -> tails.files.put(file.name(), file));
         return tails;
     }
 
@@ -95,7 +100,8 @@ public final class LoggedTails {
                 List.copyOf(acceptedTerms),
                 unsurveyed(),
                 LateEnds.pack(late()),
-                List.copyOf(goneTerms));
+                List.copyOf(goneTerms),
+                files());
     }
 
     void apply(ControlEvent.OfTails event) {
@@ -106,7 +112,7 @@ public final class LoggedTails {
                 unsurveyed.addAll(left.unsurveyed());
                 left.surveyed().forEach(unsurveyed::remove);
                 left.late().forEach(this::addLate);
-                left.noLongerLate().forEach(late::remove);
+                left.noLongerLate().forEach(this::removeLate);
             }
             case ControlEvent.ReceiptSuperseded superseded -> {
                 receipts.remove(superseded.receipt());
@@ -118,11 +124,23 @@ public final class LoggedTails {
                     lostOutputs.add(receipt);
                 }
             }
-            case ControlEvent.CommitsLost(LostCommits loss) -> lostCommits.add(loss);
+            case ControlEvent.CommitsLost(LostCommits loss) -> {
+                lostCommits.add(loss);
+                // A file cannot say which of its ends have shown the loss, and would show it again.
+                files.replaceAll((_, file) -> file.without(loss.term()));
+            }
+            case ControlEvent.EndsFiled(LateFile file) -> {
+                files.put(file.name(), file);
+                file.terms().forEach(this::removeLate);
+            }
+            case ControlEvent.FileChecked(String name) -> files.remove(name);
             case ControlEvent.TermGone(Term term) -> goneTerms.add(term);
             case ControlEvent.EndChecked(Unchecked end) -> {
                 unchecked.remove(end);
-                late.computeIfPresent(end.term(), (_, ends) -> ends.remove(end) && ends.isEmpty() ? null : ends);
+                late.computeIfPresent(end.term(), (_, ends) -> {
+                    lateCount -= ends.remove(end) ? 1 : 0;
+                    return ends.isEmpty() ? null : ends;
+                });
             }
             case ControlEvent.LossesAccepted(List<Term> inDoubt) -> {
                 acceptedTerms.addAll(inDoubt);
@@ -135,7 +153,13 @@ public final class LoggedTails {
     }
 
     private void addLate(LateEnds ends) {
-        ends.unpack().forEach(late.computeIfAbsent(ends.shared().term(), _ -> new LinkedHashSet<>())::add);
+        Set<Unchecked> ofTerm = late.computeIfAbsent(ends.shared().term(), _ -> new LinkedHashSet<>());
+        ends.unpack().forEach(end -> lateCount += ofTerm.add(end) ? 1 : 0);
+    }
+
+    private void removeLate(Term term) {
+        lateCount -= lateOf(term).size();
+        late.remove(term);
     }
 
     void onTermEnded(Term term) {
@@ -178,9 +202,7 @@ public final class LoggedTails {
 
     /** One term always fits. */
     public boolean hasRoomForLate(int count) {
-        return count == 0
-                || late.isEmpty()
-                || late.values().stream().mapToInt(Set::size).sum() + count <= MAX_LATE;
+        return count == 0 || late.isEmpty() || lateCount + count <= MAX_LATE;
     }
 
     /** Those that have answered, and are asked again until no batch can still arrive. */
@@ -188,8 +210,27 @@ public final class LoggedTails {
         return late.values().stream().flatMap(Set::stream).toList();
     }
 
+    /** The same, in a copy that another thread may read. */
+    public Map<Term, List<Unchecked>> lateByTerm() {
+        Map<Term, List<Unchecked>> copy = new LinkedHashMap<>();
+        late.forEach((term, ends) -> copy.put(term, List.copyOf(ends)));
+        return copy;
+    }
+
+    public List<LateFile> files() {
+        return List.copyOf(files.values());
+    }
+
+    public Optional<LateFile> findFile(String name) {
+        return Optional.ofNullable(files.get(name));
+    }
+
     public Set<Unchecked> lateOf(Term term) {
         return Collections.unmodifiableSet(late.getOrDefault(term, Set.of()));
+    }
+
+    public boolean isUnchecked(Unchecked end) {
+        return unchecked.contains(end);
     }
 
     public List<Unchecked> unchecked() {

@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Admission;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.PartitionSet;
@@ -189,11 +190,18 @@ final class TailCheck {
     }
 
     private Optional<String> describeWait(Partition journal) {
-        if (awaitsRoom()) {
+        long waitedMillis = context.ports().log().nowMillis() - doneMillis;
+        if (awaitsRoom()
+                && waitedMillis
+                        > TIMEOUTS_OF_PATIENCE
+                                * context.settings().failureTimeout().toMillis()) {
+            String until = context.state().layout().has(Feature.FILED_ENDS)
+                    ? "the store has taken what it watches"
+                    : "those of earlier failovers are too old to arrive";
             return Optional.of(
-                    "has no room to watch more outputs for the late results of failed workers. It goes on by itself"
-                            + " once those of earlier failovers are too old to arrive. To risk repeated results that are not"
-                            + " reported instead, run 'tidewater accept-loss'");
+                    "has no room to watch more outputs for the late results of failed workers. It goes on by itself once "
+                            + until
+                            + ". To risk repeated results that are not reported instead, run 'tidewater accept-loss'");
         }
         return findAwaited()
                 .map(output -> "waits for " + output + " to tell whether " + journal

@@ -44,6 +44,7 @@ public final class LostTails implements TruncationMonitor.Holder {
     private final UnpublishableOutputs unpublishable;
     private final ExcessSearches searches;
     private final StampLifetimes lifetimes;
+    private final FiledTails filed;
     private final Set<LoggedTails.Unchecked> checking = new HashSet<>();
 
     /** When each that a late batch may yet reach was last seen to have none. */
@@ -63,6 +64,7 @@ public final class LostTails implements TruncationMonitor.Holder {
         this.unpublishable = new UnpublishableOutputs(context, closingTerms);
         this.searches = new ExcessSearches(context.ports());
         this.lifetimes = new StampLifetimes(context.ports().log());
+        this.filed = new FiledTails(context, lifetimes, this::onExcess);
     }
 
     public void start() {
@@ -106,7 +108,23 @@ public final class LostTails implements TruncationMonitor.Holder {
                 .map(text -> OutputProblem.RESULTS_UNPUBLISHABLE
                         .of(context.topics().journal(), text)
                         .withRemedy(Problem.ACCEPT_LOSS));
-        return Stream.concat(describeLosses().stream(), unpublished).toList();
+        Stream<Problem> unwatched = describeUnwatched().stream()
+                .map(loss ->
+                        loss + ", so repeated results would not be reported. Put that back, or to do without it, run "
+                                + COMMAND)
+                .map(text -> KafkaProblem.JOURNAL_TAIL_UNCHECKED
+                        .of(context.topics().journal(), text)
+                        .withRemedy(Problem.ACCEPT_LOSS));
+        return Stream.of(describeLosses().stream(), unpublished, unwatched)
+                .flatMap(problems -> problems)
+                .toList();
+    }
+
+    private Optional<String> describeUnwatched() {
+        return Optional.of(filed.unreadable())
+                .filter(names -> !names.isEmpty())
+                .map(names -> "the store has lost or damaged " + String.join(", ", names)
+                        + ", by which the late results of failed workers are found");
     }
 
     private Optional<String> describeUnpublishable() {
@@ -153,6 +171,8 @@ public final class LostTails implements TruncationMonitor.Holder {
         describeOutputs().ifPresent(loss -> losses.add("The " + loss + ". They stay lost."));
         List<Term> damaged = unpublishable.inDamagedJournals();
         describeUnpublishable().ifPresent(loss -> losses.add("Since " + loss + ", the job goes on without them."));
+        List<String> unreadable = filed.unreadable();
+        describeUnwatched().ifPresent(loss -> losses.add("Since " + loss + ", nothing looks for those results."));
         List<Term> inDoubt = closingTerms.awaitingOutputs();
         inDoubt.forEach(
                 term -> losses.add(
@@ -163,6 +183,7 @@ public final class LostTails implements TruncationMonitor.Holder {
                 : new Assessment.Possible(String.join("\n", losses) + "\nAll state is kept.", () -> {
                     context.decisions().decide(new ControlEvent.LossesAccepted(inDoubt));
                     damaged.forEach(unpublishable::giveUp);
+                    unreadable.forEach(name -> context.decisions().decide(new ControlEvent.FileChecked(name)));
                 });
     }
 
@@ -195,30 +216,34 @@ public final class LostTails implements TruncationMonitor.Holder {
                 .forEach(lifetimes::refresh);
         long nowMillis = context.ports().log().nowMillis();
         all.forEach(unchecked -> checkIfDue(unchecked, nowMillis));
+        // Those that have moved to a file are checked from there.
+        answeredMillis.keySet().removeIf(unchecked -> !isLogged(unchecked));
+        settled.forEach((term, ends) -> ends.retainAll(tails().lateOf(term)));
+        settled.values().removeIf(Set::isEmpty);
+        filed.check();
         tails().everLostOutputs().stream().filter(replaced::add).forEach(this::watchWhatIsLeft);
         context.ports().loop().schedule(interval(), this::checkEnds);
     }
 
-    /** Reading all that has been written since is costly, so it asks often enough for a broker to know of any later batch. */
     private void checkIfDue(LoggedTails.Unchecked unchecked, long nowMillis) {
         String topic = unchecked.end().partition().topic();
         long sinceMillis =
                 answeredMillis.getOrDefault(unchecked, unchecked.answered() ? unchecked.lateSinceMillis() : 0);
-        long rememberedMillis = lifetimes.rememberedFor(topic).toMillis();
-        boolean isLast = unchecked.lateSinceMillis() == 0
-                || nowMillis - unchecked.lateSinceMillis() > lifetimes.of(topic).toMillis();
-        boolean isDue = sinceMillis == 0 || (rememberedMillis > 0 && nowMillis - sinceMillis > rememberedMillis / 4);
-        if ((isLast || isDue) && checking.add(unchecked)) {
-            boolean readsRecords = sinceMillis == 0 || nowMillis - sinceMillis > rememberedMillis;
-            searches.add(unchecked.end(), readsRecords, () -> true, result -> {
-                checking.remove(unchecked);
-                if (!isLast && result instanceof Result.Ok<Integer>(Integer records) && records == 0) {
-                    answeredMillis.put(unchecked, nowMillis);
-                } else {
-                    onChecked(unchecked, result);
-                }
-            });
-        }
+        LateCheck.ifDue(lifetimes, topic, unchecked.lateSinceMillis(), sinceMillis, nowMillis)
+                .filter(_ -> checking.add(unchecked))
+                .ifPresent(check -> searches.add(unchecked.end(), check.readsRecords(), () -> true, result -> {
+                    checking.remove(unchecked);
+                    if (!check.isLast() && result instanceof Result.Ok<Integer>(Integer records) && records == 0) {
+                        answeredMillis.put(unchecked, nowMillis);
+                    } else if (isLogged(unchecked)) {
+                        onChecked(unchecked, result);
+                    }
+                }));
+    }
+
+    private boolean isLogged(LoggedTails.Unchecked unchecked) {
+        return tails().isUnchecked(unchecked)
+                || tails().lateOf(unchecked.term()).contains(unchecked);
     }
 
     /** A lost receipt stood for all that lay before it too, and that can yet be lost. A search gives a confirmed end. */
@@ -253,12 +278,16 @@ public final class LostTails implements TruncationMonitor.Holder {
         } else if (result instanceof Result.Ok<Integer>(Integer records)) {
             forget(unchecked, records > 0);
             if (records > 0) {
-                String evidence = unchecked.end().partition() + " has " + records + " of their records";
-                context.decisions()
-                        .decide(new ControlEvent.CommitsLost(
-                                new LoggedTails.LostCommits(unchecked.term(), unchecked.worker(), evidence)));
+                onExcess(unchecked, records);
             }
         }
+    }
+
+    private void onExcess(LoggedTails.Unchecked unchecked, int records) {
+        String evidence = unchecked.end().partition() + " has " + records + " of their records";
+        context.decisions()
+                .decide(new ControlEvent.CommitsLost(
+                        new LoggedTails.LostCommits(unchecked.term(), unchecked.worker(), evidence)));
     }
 
     /** One that shows a loss is logged at once, or the next leader would report that again. */
@@ -271,7 +300,8 @@ public final class LostTails implements TruncationMonitor.Holder {
             settled.computeIfAbsent(term, _ -> new HashSet<>()).add(unchecked);
         }
         if (settled.containsKey(term)
-                && settled.get(term).size() == tails().lateOf(term).size()) {
+                && settled.get(term).size() >= tails().lateOf(term).size()
+                && settled.get(term).containsAll(tails().lateOf(term))) {
             settled.remove(term);
             context.decisions().decide(ControlEvent.TailsLeft.ofNoLongerLate(term));
         }
