@@ -23,7 +23,7 @@ final class Account {
     private final Findings findings;
 
     // A linked queue between the two threads: the sender appends after `lastSent`, the receiver follows `lastCovered`.
-    private Sent lastSent = new Sent(new Event.Bill(0), 0);
+    private Sent lastSent = new Sent(new Event.Bill(0), 0, 0);
     private Sent lastCovered = lastSent;
 
     // Both are nearly always absent, and there are millions of accounts.
@@ -57,9 +57,8 @@ final class Account {
         }
     }
 
-    void sending(Event event, long scheduledMicros, long nowMicros) {
-        timeline.noteSent(scheduledMicros, nowMicros);
-        Sent sent = new Sent(event, scheduledMicros);
+    void sending(Sent sent, long nowMicros) {
+        timeline.noteSent(sent.scheduledMicros, nowMicros);
         lastSent.next = sent;
         lastSent = sent;
     }
@@ -123,10 +122,10 @@ final class Account {
             reads.oracleReached(oracle.usage());
         }
         if (notices.isEmpty()) {
-            timeline.noteAnswered(partition, sent.scheduledMicros, nowMicros);
+            timeline.noteAnswered(partition, sent, nowMicros);
         }
         for (int i = 0; i < notices.size(); i++) {
-            expect(new Awaited(notices.get(i), i == notices.size() - 1, sent.scheduledMicros), nowMicros);
+            expect(new Awaited(notices.get(i), i == notices.size() - 1, sent), nowMicros);
         }
     }
 
@@ -147,7 +146,7 @@ final class Account {
             wrong("got " + notice + ", expected " + awaited.notice());
         }
         if (awaited.lastOfEvent()) {
-            timeline.noteAnswered(partition, awaited.scheduledMicros(), nowMicros);
+            timeline.noteAnswered(partition, awaited.sent(), nowMicros);
         }
     }
 
@@ -159,16 +158,5 @@ final class Account {
         findings.add("meter " + MeterKeys.text(id) + ": " + what);
     }
 
-    private record Awaited(Notice notice, boolean lastOfEvent, long scheduledMicros) {}
-
-    private static final class Sent {
-        final Event event;
-        final long scheduledMicros;
-        volatile @Nullable Sent next;
-
-        Sent(Event event, long scheduledMicros) {
-            this.event = event;
-            this.scheduledMicros = scheduledMicros;
-        }
-    }
+    private record Awaited(Notice notice, boolean lastOfEvent, Sent sent) {}
 }

@@ -15,6 +15,7 @@ public final class Ledger {
     private final Account[] accounts;
     private final Timeline timeline;
     private final Findings findings;
+    private @Nullable SecondStage secondStage;
 
     /** The meters' numbers must be in rising order. */
     public Ledger(int[] meters, int partitionCount, History history, Findings findings) {
@@ -60,8 +61,18 @@ public final class Ledger {
         Arrays.stream(accounts).parallel().forEach(account -> account.expectImported(days));
     }
 
+    /** Says that a reading is answered only once its account's result covers it too. Must be called before anything is sent. */
+    public void passReadingsTo(SecondStage stage) {
+        secondStage = stage;
+    }
+
     public void sending(int index, Event event, long scheduledMicros, long nowMicros) {
-        accounts[index].sending(event, scheduledMicros, nowMicros);
+        SecondStage next = event instanceof Event.Reading ? secondStage : null;
+        Sent sent = new Sent(event, scheduledMicros, next == null ? 1 : 2);
+        accounts[index].sending(sent, nowMicros);
+        if (next != null) {
+            next.sending(meters[index], sent, partitions[index], timeline);
+        }
     }
 
     public void receivedUsage(int partition, byte @Nullable [] key, byte @Nullable [] value, long nowMicros) {

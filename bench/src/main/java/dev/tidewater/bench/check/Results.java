@@ -3,9 +3,11 @@ package dev.tidewater.bench.check;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.tidewater.bench.oracle.AccountTotals;
 import dev.tidewater.bench.oracle.Notice;
 import dev.tidewater.bench.oracle.Usage;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +18,30 @@ final class Results {
     private static final List<String> USAGE_FIELDS =
             List.of("events", "total_wh", "day_wh", "month_wh", "late", "voltage", "spike", "digest");
     private static final List<String> NOTICE_FIELDS = List.of("kind", "event", "slots", "wh", "seal");
+    private static final List<String> TOTALS_FIELDS = List.of("total_wh", "digest", "readings");
+    private static final List<String> HOUR_FIELDS = List.of("start", "readings", "total_wh");
     private static final List<String> KINDS = List.of("late", "voltage", "spike", "bill");
     private static final int ANOMALY_FIELDS = 2;
     private static final int HEX_DIGITS = 16;
 
+    /** An account's result, with the number of readings of each of its meters. */
+    record Totals(List<Long> readings, long totalWh, long digest) {}
+
+    record Hour(long start, long readings, long totalWh) {}
+
     private Results() {}
+
+    static Totals totals(byte @Nullable [] json) throws IOException {
+        long[] values = new long[TOTALS_FIELDS.size() - 1 + AccountTotals.METERS];
+        requireFirst(TOTALS_FIELDS.size(), TOTALS_FIELDS, read(json, TOTALS_FIELDS, values));
+        return new Totals(Arrays.stream(values, 2, values.length).boxed().toList(), values[0], values[1]);
+    }
+
+    static Hour hour(byte @Nullable [] json) throws IOException {
+        long[] values = new long[HOUR_FIELDS.size()];
+        requireFirst(values.length, HOUR_FIELDS, read(json, HOUR_FIELDS, values));
+        return new Hour(values[0], values[1], values[2]);
+    }
 
     static Usage usage(byte @Nullable [] json) throws IOException {
         long[] values = new long[USAGE_FIELDS.size()];
@@ -36,7 +57,7 @@ final class Results {
         return new Notice(kind, values[1], values[2], values[3], values[4]);
     }
 
-    /** Fills in the fields' values and returns a bit for each field that was there. */
+    /** Fills in the fields' values and returns a bit for each field that was there. With more values than fields, the last field is an array. */
     private static int read(byte @Nullable [] json, List<String> fields, long[] values) throws IOException {
         if (json == null) {
             throw new IOException("it has no value");
@@ -52,12 +73,28 @@ final class Results {
                     throw new IOException("field " + name + " is unknown or repeated");
                 }
                 present |= 1 << field;
-                values[field] = value(name, parser);
+                if (field == fields.size() - 1 && values.length > fields.size()) {
+                    readArray(name, parser, values, field);
+                } else {
+                    values[field] = value(name, parser);
+                }
             }
             if (parser.nextToken() != null) {
                 throw new IOException("text follows the object");
             }
             return present;
+        }
+    }
+
+    private static void readArray(String name, JsonParser parser, long[] values, int from) throws IOException {
+        if (parser.nextToken() != JsonToken.START_ARRAY) {
+            throw new IOException("field " + name + " is no array");
+        }
+        for (int i = from; i < values.length; i++) {
+            values[i] = value(name, parser);
+        }
+        if (parser.nextToken() != JsonToken.END_ARRAY) {
+            throw new IOException("field " + name + " is too long");
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.HdrHistogram.Histogram;
 
-/** The events of one sender thread and one receiver thread, by the second in which they were scheduled. */
+/** The events of one sender thread, by the second in which they were scheduled. */
 public final class Timeline {
     public static final long MICROS_PER_SECOND = 1_000_000;
 
@@ -81,9 +81,16 @@ public final class Timeline {
         sent.incrementAndGet();
     }
 
-    void noteAnswered(int partition, long scheduledMicros, long nowMicros) {
+    /** For one stage's answer. The event counts as answered with its last. */
+    void noteAnswered(int partition, Sent sent, long nowMicros) {
+        if (sent.answerOneStage()) {
+            noteAnswered(partition, sent.scheduledMicros, nowMicros);
+        }
+    }
+
+    synchronized void noteAnswered(int partition, long scheduledMicros, long nowMicros) {
         secondOf(scheduledMicros).add(partition, nowMicros - scheduledMicros);
-        if (nowMicros / MICROS_PER_SECOND != lastAnswerSecond) {
+        if (nowMicros / MICROS_PER_SECOND > lastAnswerSecond) {
             lastAnswerSecond = nowMicros / MICROS_PER_SECOND;
             answeredAtStart.put(lastAnswerSecond, answered());
         }

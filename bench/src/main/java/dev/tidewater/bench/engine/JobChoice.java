@@ -17,9 +17,14 @@ import java.util.stream.Stream;
 public record JobChoice(
         String name, List<Path> jars, List<String> parameters, List<String> settings, Optional<Import> history) {
     public static final String METERING = "metering";
+    public static final String ACCOUNTS = "metering-accounts";
 
     /** The class of a state generator, and its arguments as {@code name=value}. */
     public record Import(String generator, List<String> arguments) {}
+
+    public boolean hasAccounts() {
+        return name.equals(ACCOUNTS);
+    }
 
     /** The options that say where its code is. */
     private List<String> code() {

@@ -23,6 +23,8 @@ record Kafka(String bootstrap, Credentials credentials) {
     static final String USAGE = "usage";
     static final String NOTICES = "notices";
     static final String REJECTS = "rejects";
+    static final String ACCOUNTS = "accounts";
+    static final String HOURS = "hours";
 
     /** Long enough to ride out any broker fault, since an event that was not delivered spoils the run. */
     private static final int DELIVERY_TIMEOUT_MILLIS = 600_000;

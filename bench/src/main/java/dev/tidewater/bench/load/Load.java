@@ -9,6 +9,7 @@ import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Credentials;
 import dev.tidewater.bench.oracle.History;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,9 @@ public final class Load implements Workload {
     private static final int MAX_HISTORY_WINDOW = 100_000;
     private static final int BILLS_WINDOW = 500;
 
+    /** A reading is a day late at most, and the watermark 25 hours behind. So after this leap it passes all that was sent before, and nothing since. */
+    private static final Duration CLOSING_LEAP = Duration.ofDays(3);
+
     private final LoadSpec spec;
     private final Brokers brokers;
     private final List<Integer> partitions;
@@ -41,6 +45,7 @@ public final class Load implements Workload {
     private final Optional<HttpReads> reads;
     private final Housekeeping housekeeping;
     private final Optional<Cues> cues;
+    private final Optional<AccountResults> accounts;
     private AtomicLong liveUntilMicros = new AtomicLong();
     private AtomicLong surgesUntilMicros = new AtomicLong();
     private volatile long firstLiveMicros = Long.MAX_VALUE;
@@ -66,6 +71,10 @@ public final class Load implements Workload {
         addLanes(kafka, partitionCount);
 
         List<Ledger> ledgers = lanes.stream().map(lane -> lane.ledger).toList();
+        accounts = spec.accounts()
+                ? Optional.of(new AccountResults(spec.meters(), partitions, kafka, findings))
+                : Optional.empty();
+        accounts.ifPresent(results -> ledgers.forEach(ledger -> ledger.passReadingsTo(results.checker)));
         badRecords = new BadRecords(spec, partitionCount, ledgers, kafka, findings);
         reads = keys.map(uri -> new HttpReads(uri, ledgers, credentials));
         if (spec.imported()) {
@@ -152,16 +161,31 @@ public final class Load implements Workload {
     }
 
     @Override
+    public void closeWindows() {
+        accounts.ifPresent(results -> {
+            results.checker.expectHoursBefore(clock.millisAt(WallClock.micros()) + 1);
+            clock.leap(CLOSING_LEAP);
+            lanes.forEach(lane -> lane.add(
+                    new Feed(window(lane, MAX_HISTORY_WINDOW), lane.sources.sweep(lane.ledger.size(), false))));
+        });
+    }
+
+    @Override
     public boolean idle() {
         return lanes.stream().noneMatch(Lane::sending)
                 && answered() == sent()
-                && badRecords.rejects.unanswered().isEmpty();
+                && badRecords.rejects.unanswered().isEmpty()
+                && accounts.stream().allMatch(results -> results.checker.hasAllHours());
     }
 
     @Override
     public BooleanSupplier outputsChecked() throws InterruptedException {
         Map<TopicPartition, Long> ends = brokers.endOffsets(Kafka.partitions(partitions, Kafka.USAGE, Kafka.NOTICES));
-        return () -> checkedUpTo(lanes, ends);
+        if (accounts.isEmpty()) {
+            return () -> checkedUpTo(lanes, ends);
+        }
+        Map<TopicPartition, Long> laterEnds = brokers.endOffsets(accounts.get().partitions);
+        return () -> checkedUpTo(lanes, ends) && reaches(accounts.get().checkedOffsets(), laterEnds);
     }
 
     @Override
@@ -178,6 +202,7 @@ public final class Load implements Workload {
         }
         badRecords.close();
         badRecords.rejects.settle();
+        accounts.ifPresent(AccountResults::close);
         reads.ifPresent(HttpReads::close);
         cues.ifPresent(Cues::close);
         brokers.close();
@@ -194,6 +219,10 @@ public final class Load implements Workload {
     static boolean checkedUpTo(List<Lane> lanes, Map<TopicPartition, Long> offsets) {
         Map<TopicPartition, Long> checked = new HashMap<>();
         lanes.forEach(lane -> checked.putAll(lane.checkedOffsets()));
+        return reaches(checked, offsets);
+    }
+
+    private static boolean reaches(Map<TopicPartition, Long> checked, Map<TopicPartition, Long> offsets) {
         return offsets.entrySet().stream()
                 .filter(end -> !end.getKey().topic().equals(Kafka.READINGS))
                 .allMatch(end -> checked.getOrDefault(end.getKey(), 0L) >= end.getValue());
@@ -226,6 +255,7 @@ public final class Load implements Workload {
             threads.repeat("receiver-" + i, lanes.get(i)::receiveStep);
         }
         threads.repeat("bad-records", badRecords::step);
+        accounts.ifPresent(results -> threads.repeat("accounts", results::step));
         threads.repeat("housekeeping", housekeeping::step);
         reads.ifPresent(reader -> threads.repeat("http-reads", reader::step));
         cues.ifPresent(heard -> threads.repeat("cues", heard::step));

@@ -11,6 +11,7 @@ import java.util.List;
  * @param agedDays how many of the history's last days are sent to all meters a day at a time
  * @param lanes pairs of a sender and a receiver thread
  * @param linger how long the producer may wait to fill a batch; it counts as latency
+ * @param accounts whether the job has its second stage
  */
 public record LoadSpec(
         long seed,
@@ -21,7 +22,8 @@ public record LoadSpec(
         Traffic traffic,
         Shard shard,
         int lanes,
-        Duration linger) {
+        Duration linger,
+        boolean accounts) {
 
     /** What the metering job's own generator needs, to make the history that the oracle expects. */
     public List<String> generatorArguments() {

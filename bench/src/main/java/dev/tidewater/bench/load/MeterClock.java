@@ -1,6 +1,7 @@
 package dev.tidewater.bench.load;
 
 import dev.tidewater.bench.oracle.History;
+import java.time.Duration;
 
 /** The meters' clock. It runs in real time, and is only ever set forward, to choose when a quarter hour begins. */
 final class MeterClock {
@@ -18,6 +19,11 @@ final class MeterClock {
     void beginQuarterHourAt(long wallMicros) {
         long millis = millisAt(wallMicros);
         offsetMillis = millis + Math.floorMod(-millis, History.SLOT_MILLIS) - wallMicros / 1000;
+    }
+
+    void leap(Duration time) {
+        long leapt = offsetMillis + time.toMillis();
+        offsetMillis = leapt;
     }
 
     long millisAt(long wallMicros) {

@@ -68,6 +68,9 @@ public interface Workload {
     /** Reads all the state of so many keys, if the job has an event for that. */
     default void bill(int keys) {}
 
+    /** Moves event time past all that was sent, if the job has windows that would stay open. */
+    default void closeWindows() {}
+
     /** Whether everything has been sent and answered. */
     boolean idle();
 

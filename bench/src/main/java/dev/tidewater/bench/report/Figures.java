@@ -170,6 +170,13 @@ public final class Figures {
         if (cost.sawWorkers()) {
             add("cores", cost.workerCores(), "", others);
         }
+        if (cost.sawWorkers() && cost.brokerCpuSeconds() > 0) {
+            add(
+                    "with the brokers",
+                    events / (cost.workerCpuSeconds() + cost.brokerCpuSeconds()),
+                    "events per CPU-second",
+                    "");
+        }
         if (cost.brokerBytes() > 0) {
             add("broker bytes an event", cost.brokerBytes() / Math.max(1, events), "", "");
         }

@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
 /** The options that every scenario takes. The defaults here are those of "one machine, every day". */
 final class Options {
     static final List<String> ONLY_FOR_METERING = List.of(
+            "--accounts",
             "--meters",
             "--history",
             "--import",
@@ -46,6 +47,13 @@ final class Options {
 
     @Option(names = "--meters", defaultValue = "100000", description = "Meters, in all shards together.")
     int meters;
+
+    // Measures a keyBy and event time. Off by default, since the main job has one stage. Turn it on after a change to
+    // the topics between stages. No gain was measured. See journal/decisions/a-wide-keyby.md.
+    @Option(
+            names = "--accounts",
+            description = "Add a stage that re-keys every reading to its account, with hourly windows.")
+    boolean accounts;
 
     @Option(
             names = "--history",
@@ -277,6 +285,9 @@ final class Options {
         require(meters > 0 && meters <= MeterKeys.MAX_METERS, "--meters must be from 1 to " + MeterKeys.MAX_METERS);
         require(historySlots >= 0 && historySlots <= History.KEPT_SLOTS, "--history must be from 0 to 3360");
         require(agedDays >= 0, "--aged-days must not be negative");
+        require(
+                !accounts || (jars.isEmpty() && !importHistory && shard.count() == 1),
+                "--accounts cannot go with --jar, --import or --shard");
         jars.forEach(jar -> require(Files.isRegularFile(jar), "there is no jar at " + jar));
         require(
                 jars.isEmpty() || !importHistory || generator != null,
@@ -303,7 +314,8 @@ final class Options {
 
     LoadSpec load() {
         int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
-        return new LoadSpec(seed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger);
+        return new LoadSpec(
+                seed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger, accounts);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {

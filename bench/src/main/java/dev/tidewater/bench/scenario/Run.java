@@ -301,6 +301,8 @@ final class Run {
     void billAndDrain() throws InterruptedException {
         load.give(new Cue.End());
         awaitAnswers();
+        load.closeWindows();
+        awaitAnswers();
         int billed = options.billAll ? options.meters : Math.min(options.billed, options.meters);
         if (billed > 0) {
             announce(narrator.billing(billed));

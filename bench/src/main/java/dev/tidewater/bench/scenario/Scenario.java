@@ -57,7 +57,7 @@ abstract class Scenario implements Callable<Integer> {
     JobChoice job() {
         var history = new JobChoice.Import(options.generator(), options.load().generatorArguments());
         return new JobChoice(
-                JobChoice.METERING,
+                options.accounts ? JobChoice.ACCOUNTS : JobChoice.METERING,
                 options.jars,
                 List.of(),
                 List.of(),

@@ -25,7 +25,25 @@ final class JsonObject {
     private int size;
 
     JsonObject number(Name name, long value) {
+        size = digits(begin(name), value);
+        return this;
+    }
+
+    /** An array of them, which must not be empty. */
+    JsonObject numbers(Name name, long[] values) {
         int start = begin(name);
+        size = start;
+        for (long value : values) {
+            bytes[size] = ',';
+            size = digits(size + 1, value);
+        }
+        bytes[start] = '[';
+        bytes[size++] = ']';
+        return this;
+    }
+
+    /** Returns where they end. */
+    private int digits(int start, long value) {
         int end = start + 1;
         for (long rest = value / 10; rest > 0; rest /= 10) {
             end++;
@@ -35,8 +53,7 @@ final class JsonObject {
             bytes[at] = (byte) ('0' + rest % 10);
             rest /= 10;
         }
-        size = end;
-        return this;
+        return end;
     }
 
     /** Sixteen lower-case digits, in quotes. */

@@ -8,6 +8,7 @@ import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Parameters;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -27,12 +28,15 @@ public final class Metering implements JobProvider {
 
     @Override
     public Job job(Parameters parameters) {
+        return meters().process(new MeteringFunction());
+    }
+
+    static Stage.Builder<String, Event> meters() {
         return Job.reading("readings", METER_ID, new EventCodec())
                 .keeping(METER, SLOTS, FirstVersion.OUTLOOK)
                 .writing(USAGE, NOTICES)
                 .deadLetters("rejects")
-                .answering(Metering::read)
-                .process(new MeteringFunction());
+                .answering(Metering::read);
     }
 
     private static byte @Nullable [] read(String id, KeyState state) {

@@ -59,7 +59,8 @@ public final class Flink extends Peer {
 
         @Override
         public Engine create(EngineSpec spec) {
-            return new Flink(spec, "forst");
+            if (spec.job().hasAccounts()) { throw new BenchException("the stage for accounts is not written for ForSt; use --engine flink"); }
+return new Flink(spec, "forst");
         }
     }
 
@@ -85,7 +86,7 @@ public final class Flink extends Peer {
                     "--job-classname=dev.tidewater.peers.flink.FlinkMetering",
                     "--job-id=" + JOB_ID,
                     testbed.bootstrap(),
-                    Integer.toString(partitions));
+                    Integer.toString(partitions), Boolean.toString(testbed.hasAccounts()));
             testbed.await("the JobManager", () -> rest.get("/overview").has("taskmanagers"));
             for (int i = 1; i <= workers + spares; i++) {
                 String name = "taskmanager-" + i;

@@ -128,7 +128,7 @@ public final class Streams extends Peer {
             }
             tasks.accept(status.path("tasks").asInt());
         }
-        if (tasks.getSum() != partitions) {
+        if (tasks.getSum() != partitions * (testbed.hasAccounts() ? 2L : 1L)) {
             return false;
         }
         if (members.size() <= wanted) {
@@ -166,7 +166,7 @@ public final class Streams extends Peer {
                 "dev.tidewater.peers.streams.StreamsMetering",
                 file.toString(),
                 Integer.toString(partitions),
-                Integer.toString(port));
+                Integer.toString(port), Boolean.toString(testbed.hasAccounts()));
         return new Worker(name, new Http(port));
     }
 }

@@ -75,7 +75,9 @@ final class Testbed {
         this.brokerPort = freePort();
     }
 
-    String bootstrap() {
+    boolean hasAccounts() { return spec.job().hasAccounts(); }
+
+String bootstrap() {
         return spec.bootstrap().orElse(HOST + ":" + brokerPort);
     }
 
@@ -126,7 +128,7 @@ final class Testbed {
             });
         }
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap()))) {
-            List<NewTopic> topics = Stream.of("readings", "usage", "notices", "rejects")
+            List<NewTopic> topics = Stream.concat(Stream.of("readings", "usage", "notices", "rejects"), hasAccounts() ? Stream.of("charges", "accounts", "hours") : Stream.empty())
                     .map(name -> new NewTopic(name, Optional.of(spec.partitions()), Optional.empty()))
                     .toList();
             admin.createTopics(topics).all().get();

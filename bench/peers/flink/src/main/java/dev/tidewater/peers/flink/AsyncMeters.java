@@ -40,7 +40,7 @@ final class AsyncMeters extends KeyedProcessFunction<String, Input, ProducerReco
 
     @Override
     public void open(OpenContext context) {
-        job = new MeteringJob(partitions);
+        job = new MeteringJob(partitions, false);
         head = getRuntimeContext().getState(new ValueStateDescriptor<>("head", BYTE_PRIMITIVE_ARRAY_TYPE_INFO));
         pages = getRuntimeContext()
                 .getMapState(new MapStateDescriptor<>("pages", Types.LONG, BYTE_PRIMITIVE_ARRAY_TYPE_INFO));

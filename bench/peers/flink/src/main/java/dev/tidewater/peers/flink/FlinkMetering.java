@@ -1,5 +1,7 @@
 package dev.tidewater.peers.flink;
 
+import dev.tidewater.examples.metering.MeteringAccounts;
+import java.util.List;
 import dev.tidewater.peers.job.MeteringJob;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +28,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * Source, shuffle by meter, then the keyed function chained to one sink for all three topics, so that a worker has one
- * transaction a checkpoint. Runs in the JobManager, with the arguments {@code BOOTSTRAP PARTITIONS}.
+ * transaction a checkpoint. Runs in the JobManager, with the arguments {@code BOOTSTRAP PARTITIONS ACCOUNTS}. With accounts, a second shuffle leads to a second sink.
  */
 public final class FlinkMetering {
     private FlinkMetering() {}
@@ -34,13 +36,14 @@ public final class FlinkMetering {
     public static void main(String[] args) throws Exception {
         String bootstrap = args[0];
         int partitions = Integer.parseInt(args[1]);
+boolean hasAccounts = Boolean.parseBoolean(args[2]);
+WatermarkStrategy<Input> watermarks = hasAccounts ? WatermarkStrategy.<Input>forBoundedOutOfOrderness(MeteringAccounts.LATENESS).withTimestampAssigner((input, _) -> input.millis()) : WatermarkStrategy.noWatermarks();
         StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment();
         Map<String, String> settings = flink.getConfiguration().toMap();
 
         KeyedStream<Input, String> byMeter = flink.fromSource(
                         source(bootstrap, under("kafka.source.", settings)),
-                        WatermarkStrategy.noWatermarks(),
-                        "readings")
+                        watermarks, "readings")
                 .keyBy(Input::meter, Types.STRING);
         boolean async = "forst".equals(settings.get("state.backend.type"));
         if (async) {
@@ -48,10 +51,14 @@ public final class FlinkMetering {
         }
         // Outputs are handed down the chain as objects, and never meet the generic serializer that this type gets.
         var outputs = TypeInformation.of(new TypeHint<ProducerRecord<byte[], byte[]>>() {});
-        byMeter.process(async ? new AsyncMeters(partitions) : new Meters(partitions), outputs)
-                .name("meters")
-                .transform("latest results", outputs, new LatestResults())
-                .sinkTo(sink(bootstrap, under("kafka.sink.", settings)));
+        var meters = byMeter.process(async ? new AsyncMeters(partitions) : new Meters(partitions, hasAccounts), outputs).name("meters");
+meters.transform("latest results", outputs, new LatestResults(MeteringJob.UPSERT_TOPIC))
+.sinkTo(sink(bootstrap, "metering", MeteringJob.OUTPUT_TOPICS, under("kafka.sink.", settings)));
+if (hasAccounts) {
+meters.getSideOutput(Meters.CHARGES).keyBy(Input::meter, Types.STRING).process(new Accounts(), outputs).name("accounts")
+.transform("latest totals", outputs, new LatestResults(MeteringAccounts.ACCOUNTS.topic()))
+.sinkTo(sink(bootstrap, "accounts", MeteringJob.ACCOUNT_TOPICS, under("kafka.sink.", settings)));
+}
         flink.execute("metering");
     }
 
@@ -64,12 +71,12 @@ public final class FlinkMetering {
                 .build();
     }
 
-    private static KafkaSink<ProducerRecord<byte[], byte[]>> sink(String bootstrap, Properties settings) {
+    private static KafkaSink<ProducerRecord<byte[], byte[]>> sink(String bootstrap, String name, List<String> topics, Properties settings) {
         return KafkaSink.<ProducerRecord<byte[], byte[]>>builder()
                 .setBootstrapServers(bootstrap)
-                .setRecordSerializer(new AsIs())
+                .setRecordSerializer(new AsIs(List.copyOf(topics)))
                 .setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE)
-                .setTransactionalIdPrefix("metering")
+                .setTransactionalIdPrefix(name)
                 .setTransactionNamingStrategy(TransactionNamingStrategy.POOLING)
                 .setKafkaProducerConfig(settings)
                 .build();
@@ -99,7 +106,7 @@ public final class FlinkMetering {
     }
 
     /** It names its topics, because the sink finds the transactions to abort after a restart by asking about those. */
-    private static final class AsIs
+    private record AsIs(List<String> topics)
             implements KafkaRecordSerializationSchema<ProducerRecord<byte[], byte[]>>, KafkaDatasetFacetProvider {
         @Override
         public ProducerRecord<byte[], byte[]> serialize(
@@ -110,7 +117,7 @@ public final class FlinkMetering {
         @Override
         public Optional<KafkaDatasetFacet> getKafkaDatasetFacet() {
             return Optional.of(
-                    new DefaultKafkaDatasetFacet(DefaultKafkaDatasetIdentifier.ofTopics(MeteringJob.OUTPUT_TOPICS)));
+                    new DefaultKafkaDatasetFacet(DefaultKafkaDatasetIdentifier.ofTopics(topics)));
         }
     }
 }

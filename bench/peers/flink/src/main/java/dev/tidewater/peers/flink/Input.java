@@ -1,5 +1,8 @@
 package dev.tidewater.peers.flink;
 
+import dev.tidewater.examples.metering.Charge;
+import java.util.Objects;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import dev.tidewater.peers.job.Effects;
 import dev.tidewater.peers.job.MeteringJob;
 import dev.tidewater.peers.job.Stored;
@@ -29,7 +32,19 @@ public final class Input implements Value {
         return input;
     }
 
-    /** Flink takes no array as a key. Latin-1 makes a string of any bytes, and is the cheapest to decode. */
+    /** For the second shuffle. */
+static Input of(ProducerRecord<byte[], byte[]> charge) { Input input = new Input(); input.key = charge.key(); input.value = charge.value(); return input; }
+
+Charge charge() { byte[] bytes = Objects.requireNonNull(value); return Charge.CODEC.decode(bytes, 0, bytes.length); }
+
+/** The benchmark writes the time first, so the source need not parse the rest. A record that has none there moves no watermark. */
+long millis() {
+long millis = 0;
+for (int at = "{\"ts\":".length(); value != null && at < value.length && Character.isDigit(value[at]); at++) { millis = 10 * millis + value[at] - '0'; }
+return millis;
+}
+
+/** Flink takes no array as a key. Latin-1 makes a string of any bytes, and is the cheapest to decode. */
     String meter() {
         return key == null ? "" : new String(key, StandardCharsets.ISO_8859_1);
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.peers.flink;
 
+import dev.tidewater.examples.metering.MeteringAccounts;
 import static org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO;
 
 import dev.tidewater.peers.job.Effects;
@@ -17,6 +18,7 @@ import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.util.Collector;
+import org.apache.flink.util.OutputTag;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +28,12 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
     /** Of each kind. Together that is about 250 MB, like Streams' record cache. */
     private static final int MAX_CACHED = 500_000;
 
-    private record PageId(String meter, long number) {}
+    static final OutputTag<Input> CHARGES = new OutputTag<>("charges", Types.VALUE(Input.class));
+
+private record PageId(String meter, long number) {}
 
     private final int partitions;
+private final boolean hasAccounts;
     private transient MeteringJob job;
     private transient ValueState<byte[]> head;
     private transient MapState<Long, byte[]> pages;
@@ -39,13 +44,14 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
     private transient Map<PageId, byte[]> cachedPages;
     private transient String meter;
 
-    Meters(int partitions) {
+    Meters(int partitions, boolean hasAccounts) {
+this.hasAccounts = hasAccounts;
         this.partitions = partitions;
     }
 
     @Override
     public void open(OpenContext context) {
-        job = new MeteringJob(partitions);
+        job = new MeteringJob(partitions, hasAccounts);
         cachedHeads = new HashMap<>();
         cachedPages = new HashMap<>();
         head = getRuntimeContext().getState(new ValueStateDescriptor<>("head", BYTE_PRIMITIVE_ARRAY_TYPE_INFO));
@@ -70,7 +76,8 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
                 pages.put(page.getKey(), page.getValue());
             }
         }
-        effects.outputs().forEach(out::collect);
+        for (ProducerRecord<byte[], byte[]> output : effects.outputs()) {
+if (output.topic().equals(MeteringAccounts.CHARGES.topic())) { context.output(CHARGES, Input.of(output)); } else { out.collect(output); } }
     }
 
     @Override
@@ -95,7 +102,7 @@ final class Meters extends KeyedProcessFunction<String, Input, ProducerRecord<by
         return pages.entries();
     }
 
-    private static <K> void remember(Map<K, byte[]> cache, K key, byte[] value) {
+    static <K, V> void remember(Map<K, V> cache, K key, V value) {
         if (cache.size() >= MAX_CACHED) {
             cache.clear();
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The context of one event. It offers just what metering uses, so that a peer pays for no generality: one value, one
- * map with numbers for keys, and outputs under the event's own key.
+ * map with numbers for keys, and outputs under the event's own key but for those to the next stage.
  */
 final class Call implements Context {
     private final byte[] key;
@@ -71,9 +71,10 @@ final class Call implements Context {
     }
 
     @Override
-    public <K, V> void emit(Output<K, V> output, K meter, V value) {
+    public <K, V> void emit(Output<K, V> output, K id, V value) {
         byte[] bytes = value instanceof byte[] raw ? raw : output.valueCodec().encode(value);
-        outputs.add(new ProducerRecord<>(output.topic(), key, bytes));
+        byte[] keyBytes = output.isInternal() ? output.keyCodec().encode(id) : key;
+outputs.add(new ProducerRecord<>(output.topic(), keyBytes, bytes));
     }
 
     @Override

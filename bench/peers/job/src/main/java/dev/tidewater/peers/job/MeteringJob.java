@@ -1,10 +1,12 @@
 package dev.tidewater.peers.job;
 
+import dev.tidewater.examples.metering.MeteringAccounts;
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
+import dev.tidewater.examples.metering.Account;
 import dev.tidewater.examples.metering.Metering;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +20,13 @@ public final class MeteringJob {
     private static final Job JOB = new Metering().jobWith(Map.of());
 
     private static final Stage<?, ?> STAGE = JOB.stages().getFirst();
+private static final Stage<?, ?> CHARGING_STAGE = new MeteringAccounts().jobWith(Map.of()).stages().getFirst();
 
     public static final String INPUT_TOPIC = STAGE.input();
     public static final List<String> OUTPUT_TOPICS = JOB.outputTopics();
+
+/** The outputs of the second stage, if the job has that. */
+public static final List<String> ACCOUNT_TOPICS = List.of(MeteringAccounts.ACCOUNTS.topic(), MeteringAccounts.HOURS.topic());
 
     /** The output whose readers want only a meter's latest record. */
     public static final String UPSERT_TOPIC = JOB.outputs().stream()
@@ -31,9 +37,15 @@ public final class MeteringJob {
 
     private final int partitions;
 
-    public MeteringJob(int partitions) {
-        this.partitions = partitions;
-    }
+    private final Stage<?, ?> stage;
+
+/** @param hasAccounts whether a reading also gives a record for {@link MeteringAccounts#CHARGES} */
+public MeteringJob(int partitions, boolean hasAccounts) { this.partitions = partitions;
+this.stage = hasAccounts ? CHARGING_STAGE : STAGE; }
+
+public static Account accountOf(byte @Nullable [] stored) {
+return stored == null ? new Account() : Account.CODEC.decode(stored, 0, stored.length);
+}
 
     public Effects apply(byte @Nullable [] key, byte @Nullable [] value, int partition, long offset, Stored stored)
             throws Exception {
@@ -44,7 +56,7 @@ public final class MeteringJob {
             if (Utils.toPositive(Utils.murmur2(key)) % partitions != partition) {
                 throw new BadRecordException("the key belongs in another partition");
             }
-            return call(STAGE, key, value, stored);
+            return call(stage, key, value, stored);
         } catch (BadRecordException e) {
             var reject = new ProducerRecord<>(Objects.requireNonNull(STAGE.deadLetterTopic()), key, value);
             reject.headers()

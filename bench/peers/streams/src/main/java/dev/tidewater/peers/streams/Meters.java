@@ -1,5 +1,7 @@
 package dev.tidewater.peers.streams;
 
+import dev.tidewater.examples.metering.MeteringAccounts;
+import java.util.Optional;
 import dev.tidewater.peers.job.Effects;
 import dev.tidewater.peers.job.MeteringJob;
 import dev.tidewater.peers.job.Stored;
@@ -26,7 +28,7 @@ import org.apache.kafka.streams.state.internals.CacheFlushListener;
 import org.apache.kafka.streams.state.internals.CachedStateStore;
 import org.jspecify.annotations.Nullable;
 
-/** The one processor. The input is already partitioned by meter, so there is no shuffle. */
+/** The first processor. The input is already partitioned by meter, so there is no shuffle. */
 @SuppressWarnings("NullAway.Init") // Streams calls init() first.
 final class Meters implements Processor<byte[], byte[], byte[], byte[]>, Stored {
     private static final String NAME = "meters";
@@ -40,25 +42,28 @@ final class Meters implements Processor<byte[], byte[], byte[], byte[]>, Stored 
     private KeyValueStore<Bytes, byte[]> pages;
     private byte[] meter;
 
-    private Meters(int partitions) {
-        this.job = new MeteringJob(partitions);
+    private Meters(int partitions, boolean hasAccounts) { this.job = new MeteringJob(partitions, hasAccounts);
     }
 
-    static Topology topology(int partitions) {
+    static Topology topology(int partitions, boolean hasAccounts) {
         var bytes = Serdes.ByteArray();
         Topology topology = new Topology()
                 .addSource("input", bytes.deserializer(), bytes.deserializer(), MeteringJob.INPUT_TOPIC)
-                .addProcessor(NAME, () -> new Meters(partitions), "input")
+                .addProcessor(NAME, () -> new Meters(partitions, hasAccounts), "input")
                 // Caching the pages too gained nothing. See journal/decisions/fair-peers.md.
                 .addStateStore(store(HEADS).withCachingEnabled(), NAME)
                 .addStateStore(store(PAGES), NAME);
         for (String topic : MeteringJob.OUTPUT_TOPICS) {
             topology.addSink(topic, topic, bytes.serializer(), bytes.serializer(), NAME);
         }
-        return topology;
+        if (hasAccounts) {
+String charges = MeteringAccounts.CHARGES.topic();
+Accounts.addTo(topology.addSink(charges, charges, bytes.serializer(), bytes.serializer(), NAME));
+}
+return topology;
     }
 
-    private static StoreBuilder<KeyValueStore<Bytes, byte[]>> store(String name) {
+    static StoreBuilder<KeyValueStore<Bytes, byte[]>> store(String name) {
         return Stores.keyValueStoreBuilder(Stores.persistentKeyValueStore(name), Serdes.Bytes(), Serdes.ByteArray());
     }
 
@@ -67,7 +72,7 @@ final class Meters implements Processor<byte[], byte[], byte[], byte[]>, Stored 
         this.context = context;
         heads = context.getStateStore(HEADS);
         pages = context.getStateStore(PAGES);
-        forwardResultsOnFlush();
+        forwardResultsOnFlush(context, heads, latestResults, MeteringJob.UPSERT_TOPIC);
     }
 
     @Override
@@ -99,14 +104,14 @@ final class Meters implements Processor<byte[], byte[], byte[], byte[]>, Stored 
      * the same; the Processor API has no public hook for it, and a second store just for this would cost more.
      */
     @SuppressWarnings("unchecked")
-    private void forwardResultsOnFlush() {
+    static void forwardResultsOnFlush(ProcessorContext<byte[], byte[]> context, KeyValueStore<Bytes, byte[]> heads, Map<Bytes, Record<byte[], byte[]>> latestResults, String topic) {
         var internal = (InternalProcessorContext<byte[], byte[]>) context;
         var self = internal.currentNode();
         CacheFlushListener<Bytes, byte[]> listener = flushed -> {
             var interrupted = internal.currentNode();
             internal.setCurrentNode(self);
             try {
-                context.forward(latestResults.remove(flushed.key()), MeteringJob.UPSERT_TOPIC);
+                Optional.ofNullable(latestResults.remove(flushed.key())).ifPresent(result -> context.forward(result, topic));
             } finally {
                 internal.setCurrentNode(interrupted);
             }

@@ -16,7 +16,7 @@ import org.apache.kafka.streams.LagInfo;
 import org.apache.kafka.streams.errors.StreamsUncaughtExceptionHandler.StreamThreadExceptionResponse;
 
 /**
- * One worker, with the arguments {@code SETTINGS_FILE PARTITIONS HTTP_PORT}. It is a spare until it is asked to {@code
+ * One worker, with the arguments {@code SETTINGS_FILE PARTITIONS HTTP_PORT ACCOUNTS}. It is a spare until it is asked to {@code
  * /join}, tells its {@code /status} and {@code /lag}, and leaves the group on SIGTERM.
  */
 public final class StreamsMetering {
@@ -27,7 +27,7 @@ public final class StreamsMetering {
         try (Reader file = Files.newBufferedReader(Path.of(args[0]))) {
             settings.load(file);
         }
-        KafkaStreams streams = new KafkaStreams(Meters.topology(Integer.parseInt(args[1])), settings);
+        KafkaStreams streams = new KafkaStreams(Meters.topology(Integer.parseInt(args[1]), Boolean.parseBoolean(args[3])), settings);
         streams.setUncaughtExceptionHandler(_ -> StreamThreadExceptionResponse.REPLACE_THREAD);
         // By default a worker that stops keeps its tasks until its session times out.
         CloseOptions leave = CloseOptions.groupMembershipOperation(CloseOptions.GroupMembershipOperation.LEAVE_GROUP);
