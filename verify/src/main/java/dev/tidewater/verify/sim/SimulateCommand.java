@@ -1,8 +1,10 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.fleet.FleetSimulation;
 import dev.tidewater.verify.sim.fleet.FleetStage;
 import dev.tidewater.verify.sim.fleet.FleetStep;
+import dev.tidewater.verify.sim.fleet.Rekeyed;
 import dev.tidewater.verify.sim.twins.Disturbance;
 import dev.tidewater.verify.sim.twins.Step;
 import dev.tidewater.verify.sim.twins.Trait;
@@ -14,6 +16,7 @@ import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Violation;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +94,18 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--charge", description = "With --fleet: a controller's processor time passes as simulated time.")
     private boolean charge;
 
+    @Option(
+            names = "--rekeyed",
+            paramLabel = "SHAPE",
+            description = "With --fleet: runs a job with a keyBy, one of ${COMPLETION-CANDIDATES}.")
+    private Rekeyed.@Nullable Shape rekeyed;
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "With --rekeyed: events a second (default: half of PEAK).")
+    private @Nullable Integer rate;
+
     @Override
     public Integer call() {
         if (trace && seed == null) {
@@ -102,8 +117,11 @@ public final class SimulateCommand implements Callable<Integer> {
         if (fleet != null && (fleet < 2 || trace)) {
             throw new ParameterException(spec.commandLine(), "--fleet needs at least 2 workers, and has no --trace");
         }
-        if (fleet == null && (steps != null || charge)) {
-            throw new ParameterException(spec.commandLine(), "only --fleet has --steps and --charge");
+        if (fleet == null && (steps != null || charge || rekeyed != null)) {
+            throw new ParameterException(spec.commandLine(), "only --fleet has --steps, --charge and --rekeyed");
+        }
+        if (rate != null && (rekeyed == null || rate < 1)) {
+            throw new ParameterException(spec.commandLine(), "--rate must be at least 1, and needs --rekeyed");
         }
         if (steps != null
                 && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEAK).contains(steps.getFirst()))) {
@@ -126,7 +144,15 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean runFleet(int peak, PrintWriter out) {
         out.println(FleetStage.HEADER);
         try {
-            new FleetSimulation(peak, seed != null ? seed : from, charge, stage -> out.println(stage.row()))
+            Optional<Rekeyed> other =
+                    Optional.ofNullable(rekeyed).map(shape -> new Rekeyed(shape, rate != null ? rate : peak / 2));
+            new FleetSimulation(
+                            peak,
+                            seed != null ? seed : from,
+                            charge,
+                            Settings.DEFAULTS,
+                            other,
+                            stage -> out.println(stage.row()))
                     .run(steps != null ? steps : FleetStep.DEFAULT);
         } catch (Violation e) {
             out.println("FAILED: " + e.getMessage());

@@ -6,23 +6,15 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Verdict;
-import dev.tidewater.verify.sim.check.Audit;
-import dev.tidewater.verify.sim.check.ExactlyOnceChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
-import dev.tidewater.verify.sim.check.OrderChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.ProgressChecker;
-import dev.tidewater.verify.sim.check.ReadChecker;
-import dev.tidewater.verify.sim.check.TwinChecker;
-import dev.tidewater.verify.sim.clients.LedgerSenders;
 import dev.tidewater.verify.sim.clients.Operator;
-import dev.tidewater.verify.sim.clients.Readers;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
-import dev.tidewater.verify.sim.jobs.LedgerOracle;
-import dev.tidewater.verify.sim.jobs.LedgerResult;
 import dev.tidewater.verify.sim.ports.SimKafka;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Violation;
@@ -41,8 +33,6 @@ import java.util.stream.IntStream;
  * Workers, brokers and the store compute in no time. So do controllers unless they are charged, and a run in which they are does not repeat exactly.
  */
 public final class FleetSimulation {
-    private static final long STEADY_NANOS = 10 * SECONDS;
-    private static final long READING_INTERVAL_NANOS = 2 * SECONDS;
 
     private static final long STATUS_INTERVAL_NANOS = SECONDS;
     private static final long BROKER_FAILOVER_NANOS = 10 * SECONDS;
@@ -56,67 +46,59 @@ public final class FleetSimulation {
     private final Scenario scenario;
     private final World world;
     private final Cluster cluster;
-    private final LedgerOracle oracle = new LedgerOracle();
     private final TrafficCounter traffic;
-    private final LedgerSenders senders;
     private final Operator operator;
-    private final Readers readers;
     private final OwnershipChecker ownership;
-    private final ExactlyOnceChecker exactlyOnce;
     private final ProgressChecker progress;
     private final Consumer<FleetStage> onStage;
     private final FenceChecker fences;
-    private final ResultWaits waits;
-    private boolean sending;
+    private final FleetLoad load;
     private int size;
     private long plan;
 
     /** @param charged whether a controller's processor time passes as simulated time */
     public FleetSimulation(int peak, long seed, boolean charged, Consumer<FleetStage> onStage) {
+        this(peak, seed, charged, Settings.DEFAULTS, Optional.empty(), onStage);
+    }
+
+    /** @param rekeyed the job, if it is not the ledger */
+    public FleetSimulation(
+            int peak,
+            long seed,
+            boolean charged,
+            Settings settings,
+            Optional<Rekeyed> rekeyed,
+            Consumer<FleetStage> onStage) {
         this.peak = peak;
         this.onStage = onStage;
-        scenario = Scenario.ofFleet(peak);
+        scenario = Scenario.ofFleet(peak, settings);
         world = World.create(new Dice(seed).fork());
-        cluster = new Cluster(world, scenario);
-        world.timeline().multiplyStepLimit(Math.ceilDiv(peak, MACHINES_OF_A_SEED));
+        cluster = rekeyed.map(job -> new Cluster(world, scenario, _ -> job.job()))
+                .orElseGet(() -> new Cluster(world, scenario));
+        world.timeline().multiplyStepLimit(rekeyed.isPresent() ? peak : Math.ceilDiv(peak, MACHINES_OF_A_SEED));
         traffic = new TrafficCounter(charged);
-        waits = new ResultWaits(world.timeline());
         cluster.tap(traffic::watch);
-        senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         operator = new Operator(world, scenario, cluster, Optional::empty);
         ownership = new OwnershipChecker(world.coverage(), _ -> {});
-        exactlyOnce = new ExactlyOnceChecker(oracle);
         progress = new ProgressChecker(world, scenario, cluster, operator::status);
-        ReadChecker reads = new ReadChecker(oracle, ownership::mayShow);
-        readers = new Readers(world, cluster, senders, reads);
-        OrderChecker order = new OrderChecker(scenario.outputPartitions());
         fences = new FenceChecker(world.coverage(), ownership);
         fences.listen(event -> plan =
                 event instanceof ControlEvent.Planned planned ? planned.plan().number() : plan);
         cluster.kafka().observe(fences);
-        cluster.kafka()
-                .observe((partition, _, entry) -> LedgerResult.decode(partition, entry)
-                        .ifPresent(result -> {
-                            exactlyOnce.check(result);
-                            order.check(partition, result);
-                            reads.check(result);
-                            waits.onResult(result);
-                        }));
+        load = rekeyed.<FleetLoad>map(job -> new RekeyedLoad(job, world, cluster))
+                .orElseGet(() -> new LedgerLoad(world, scenario, cluster, operator, ownership));
     }
 
     /** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
     public void run(List<FleetStep> steps) {
         int machines = scenario.workers() + scenario.spares();
-        // Once the job exists, a trim of what it has not read would rightly block it.
-        senders.trimSomeInputs();
-        senders.scatter(false);
         stage(machines + " join", 0, () -> {
             cluster.start();
             operator.watch(STATUS_INTERVAL_NANOS);
             awaitStatus("all to join", job -> job.workers().size() == machines);
         });
         steps.forEach(this::take);
-        audit();
+        load.audit(progress);
     }
 
     private void take(FleetStep step) {
@@ -127,8 +109,8 @@ public final class FleetSimulation {
         switch (step) {
             case USUAL -> resize(scenario.workers());
             case PEAK -> resize(peak);
-            case STEADY -> stage("steady on " + size, 0, () -> world.timeline().runFor(STEADY_NANOS));
-            case SCATTER -> senders.scatter(true);
+            case STEADY -> stage("steady on " + size, 0, () -> world.timeline().runFor(load.steadyNanos()));
+            case SCATTER -> load.scatter();
             case LOSE_FEW -> stage("lose " + few, few, () -> lose(few));
             case STALL -> stage("half stall", Math.max(16, machines / 20), this::stallHalf);
             case ZONE -> loseZone("a zone", () -> {});
@@ -147,7 +129,7 @@ public final class FleetSimulation {
     /** @param mostFenced how many terms may be fenced in it, other than those of workers that have been dismissed */
     private void stage(String name, int mostFenced, Runnable action) {
         traffic.take();
-        waits.takeLongestNanos();
+        var _ = load.takeWaits();
         long startNanos = world.timeline().now();
         int claims = fences.claims();
         int fenced = ownership.failovers();
@@ -155,7 +137,7 @@ public final class FleetSimulation {
         onStage.accept(FleetStage.of(
                 name,
                 (double) (world.timeline().now() - startNanos) / SECONDS,
-                (double) waits.takeLongestNanos() / SECONDS,
+                load.takeWaits(),
                 fences.claims() - claims,
                 traffic.take()));
         if (ownership.failovers() - fenced > mostFenced) {
@@ -167,37 +149,17 @@ public final class FleetSimulation {
     }
 
     private void resize(int workers) {
+        boolean isFirst = size == 0;
         replenish(workers);
-        stage((size == 0 ? "start on " : size + " → ") + workers, 0, () -> {
+        stage((isFirst ? "start on " : size + " → ") + workers, 0, () -> {
             long ordered = order(workers);
             awaitStatus(
                     "the rescale to " + workers,
                     job -> job.plan().number() >= ordered && job.plan().finished());
         });
-        if (!sending) {
-            startLoad();
+        if (isFirst) {
+            load.start();
         }
-    }
-
-    private void startLoad() {
-        sending = true;
-        senders.startSending();
-        readers.start();
-        new TwinChecker(world.timeline(), cluster, ownership).start();
-        sendReadings();
-    }
-
-    /** The senders' own bursts would leave most of a large fleet idle. */
-    private void sendReadings() {
-        if (sending) {
-            sendRound();
-            world.timeline().after(READING_INTERVAL_NANOS, this::sendReadings);
-        }
-    }
-
-    private void sendRound() {
-        senders.touchEveryKey();
-        waits.onRound(oracle);
     }
 
     private void beginMove(int workers) {
@@ -254,8 +216,8 @@ public final class FleetSimulation {
     /** Sends every key an event now, whose wait is then the whole outage. */
     private void awaitResults() {
         long nanos = world.timeline().now();
-        sendRound();
-        progress.await("results", () -> Optional.of("some are missing").filter(_ -> !waits.areAnsweredUpTo(nanos)));
+        load.sendRound();
+        progress.await("results", () -> Optional.of("some are missing").filter(_ -> !load.areAnsweredUpTo(nanos)));
     }
 
     private void awaitRest() {
@@ -320,18 +282,5 @@ public final class FleetSimulation {
                 () -> operator.status().filter(reached).isPresent()
                         ? Optional.empty()
                         : Optional.of("the status does not show it"));
-    }
-
-    private void audit() {
-        sending = false;
-        senders.stop();
-        readers.stop();
-        progress.await("the job to catch up", () -> progress.unrest().or(exactlyOnce::missing));
-        Audit audit = Audit.begin(
-                world.timeline(),
-                oracle,
-                exactlyOnce,
-                (key, then) -> readers.read(operator.client(), key, false, then));
-        progress.await("the audit", audit::missing);
     }
 }

@@ -38,25 +38,22 @@ public record FleetStage(
         double journalKilobytes,
         double outputBatches,
         double outputKilobytes,
-        double storeCalls) {
+        double storeCalls,
+        String details) {
 
     public static final String HEADER = """
                                           longest        |   the leader   | controllers, a second           | a worker, a second           | the job, a second
             stage                 seconds    wait claims | cores  step ms | messages     kB   Kafka  log kB | messages     kB  Kafka peers | commits      kB  batches      kB   store""";
 
     static FleetStage of(
-            String name,
-            double seconds,
-            double longestWaitSeconds,
-            int claims,
-            Map<Machine, TrafficCounter.Count> counts) {
+            String name, double seconds, FleetLoad.Waits waits, int claims, Map<Machine, TrafficCounter.Count> counts) {
         List<TrafficCounter.Count> controllers = select(counts, false);
         List<TrafficCounter.Count> workers = select(counts, true);
         List<TrafficCounter.Count> all = List.copyOf(counts.values());
         return new FleetStage(
                 name,
                 seconds,
-                longestWaitSeconds,
+                waits.longestNanos() / 1e9,
                 claims,
                 most(controllers, count -> count.processorNanos) / 1e9 / seconds,
                 most(controllers, count -> count.longestStepNanos) / 1e6,
@@ -74,32 +71,34 @@ public record FleetStage(
                 sum(workers, count -> count.appendedBytes) / seconds / 1000,
                 sum(all, count -> count.outputBatches) / seconds,
                 sum(all, count -> count.outputBytes) / seconds / 1000,
-                sum(all, count -> count.storeCalls) / seconds);
+                sum(all, count -> count.storeCalls) / seconds,
+                waits.details());
     }
 
     public String row() {
         return String.format(
-                Locale.ROOT,
-                "%-21s %7.1f %7.1f %6d | %5.2f %8.0f | %8.0f %6.0f %7.0f %7.1f | %8.1f %6.1f %6.1f %5d | %7.0f %7.0f %8.0f %7.0f %7.0f",
-                name,
-                seconds,
-                longestWaitSeconds,
-                claims,
-                leaderCores,
-                longestStepMillis,
-                controllerMessages,
-                controllerKilobytes,
-                controllerKafkaCalls,
-                controllerAppendedKilobytes,
-                workerMessages,
-                workerKilobytes,
-                workerKafkaCalls,
-                mostPeers,
-                journalAppends,
-                journalKilobytes,
-                outputBatches,
-                outputKilobytes,
-                storeCalls);
+                        Locale.ROOT,
+                        "%-21s %7.1f %7.1f %6d | %5.2f %8.0f | %8.0f %6.0f %7.0f %7.1f | %8.1f %6.1f %6.1f %5d | %7.0f %7.0f %8.0f %7.0f %7.0f",
+                        name,
+                        seconds,
+                        longestWaitSeconds,
+                        claims,
+                        leaderCores,
+                        longestStepMillis,
+                        controllerMessages,
+                        controllerKilobytes,
+                        controllerKafkaCalls,
+                        controllerAppendedKilobytes,
+                        workerMessages,
+                        workerKilobytes,
+                        workerKafkaCalls,
+                        mostPeers,
+                        journalAppends,
+                        journalKilobytes,
+                        outputBatches,
+                        outputKilobytes,
+                        storeCalls)
+                + (details.isEmpty() ? "" : System.lineSeparator() + details);
     }
 
     private static long most(List<TrafficCounter.Count> counts, ToLongFunction<TrafficCounter.Count> figure) {
