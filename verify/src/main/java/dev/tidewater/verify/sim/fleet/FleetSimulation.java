@@ -29,7 +29,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * A large fleet under the same checkers as any seed. All its workers join at once, and then it goes through some {@link FleetStep steps}.
+ * A large fleet under a {@link FleetLoad}. All its workers join at once, and then it goes through some {@link FleetStep steps}.
  * Workers, brokers and the store compute in no time. So do controllers unless they are charged, and a run in which they are does not repeat exactly.
  */
 public final class FleetSimulation {
