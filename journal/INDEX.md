@@ -6,6 +6,7 @@
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
+- [A `keyBy` at 320 workers](decisions/a-wide-keyby.md)
 - [A Kafka voter with an empty disk](decisions/an-emptied-voter.md)
 - [What a miss costs the events around it](decisions/around-a-miss.md)
 - [Scaling by load without flapping](decisions/autoscaling.md)
@@ -764,6 +765,7 @@
 - [W1. A reader's key can make a trusting codec exhaust a node's heap](bugs/bug-W1-readers-key-reaches-the-codec.md)
 - [W251. A skip of all late records dropped those that the dead letters could have taken](bugs/bug-W251-late-records-dropped-by-a-skip.md)
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
+- [WR1. A restart of a wide job with a `keyBy` waited for minutes](bugs/bug-WR1-a-wide-restart-runs-out-of-room.md)
 - [WV1. With a broadcast table, timers that asked early repeated their requests](bugs/bug-WV1-early-requests-and-broadcast-tables.md)
 - [WV2. A correction overtook its closing result if its window was chained to a `reduce`](bugs/bug-WV2-correction-from-a-chained-window.md)
 - [WV3. A held correction got a turn beyond its allowed lateness](bugs/bug-WV3-held-correction-past-its-lateness.md)

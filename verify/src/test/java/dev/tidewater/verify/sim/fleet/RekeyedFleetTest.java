@@ -15,7 +15,14 @@ class RekeyedFleetTest {
     @ParameterizedTest
     @EnumSource
     void everyEventAndWindowIsAnsweredOnceThroughMovesAndARestart(Rekeyed.Shape shape) {
-        List<FleetStage> stages = run(8, new Rekeyed(shape, 200), FleetStep.USUAL, FleetStep.PEAK, FleetStep.LOSE_FEW, FleetStep.RESTART, FleetStep.STEADY);
+        List<FleetStage> stages = run(
+                8,
+                new Rekeyed(shape, 200),
+                FleetStep.USUAL,
+                FleetStep.PEAK,
+                FleetStep.LOSE_FEW,
+                FleetStep.RESTART,
+                FleetStep.STEADY);
 
         assertThat(stages.getLast().outputBatches()).isGreaterThan(200);
     }
