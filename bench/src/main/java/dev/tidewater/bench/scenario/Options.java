@@ -332,7 +332,17 @@ final class Options {
         int laneCount = lanes != null ? lanes : Math.ceilDiv(rate, shard.count() * EVENTS_PER_SECOND_PER_LANE);
         long historySeed = keptHistory == null ? seed : 0;
         return new LoadSpec(
-                seed, historySeed, meters, historySlots, importHistory, agedDays, traffic, shard, laneCount, linger, accounts);
+                seed,
+                historySeed,
+                meters,
+                historySlots,
+                importHistory,
+                agedDays,
+                traffic,
+                shard,
+                laneCount,
+                linger,
+                accounts);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {

@@ -68,8 +68,8 @@ class TrafficTest {
     }
 
     private static int[] countsOfOneSecond(String traffic, long second) {
-        LoadSpec spec =
-                new LoadSpec(1, 1, METERS, 0, false, 0, Traffic.parse(traffic), new Shard(0, 1), LANES, Duration.ZERO, false);
+        LoadSpec spec = new LoadSpec(
+                1, 1, METERS, 0, false, 0, Traffic.parse(traffic), new Shard(0, 1), LANES, Duration.ZERO, false);
         int[] counts = new int[METERS];
         Random random = new Random(1);
         long start = second * 1_000_000;
