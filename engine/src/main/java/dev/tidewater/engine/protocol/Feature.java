@@ -81,6 +81,12 @@ public enum Feature {
     /** A term publishes only to the partitions that the control log allows it, so that its failover need ask no others. */
     OUTPUT_SCOPES(1),
 
+    /**
+     * After an election of its journal, a term ends before every output has said whether commits were lost. An older leader would end the
+     * holds on those to which the journal has no result, without asking them.
+     */
+    UNASKED_OUTPUTS(3),
+
     /** The control log holds a platform's word that a worker's machine is off. */
     GONE_WORKERS(1),
 
@@ -146,6 +152,9 @@ public enum Feature {
      * refuse the job.
      */
     KEY_LAYOUTS(3),
+
+    /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
+    CANONICAL_KEYS(3),
 
     /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
     SAVED_TIMER_SKIPS(3),

@@ -26,6 +26,7 @@ import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import dev.tidewater.engine.storage.schema.Code;
 import dev.tidewater.engine.storage.schema.ExampleValues;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -133,7 +134,7 @@ public final class Restoration {
         JobTopology layout = homes.layout();
         List<Log.Extent> extents = homes.extents();
         BiConsumer<Starts.Found, JobTopology> finish = (found, prepared) -> GrownOutputs.noteIn(
-                KeySchemas.inherit(prepared, savepoint),
+                KeySchemas.inherit(prepared, savepoint).withCanonicalKeys(savepoint.hasCanonicalKeys()),
                 savepoint,
                 context.ports().log(),
                 restored -> {
@@ -328,6 +329,11 @@ public final class Restoration {
         Optional<String> misread =
                 new ExampleValues(job).obstacleIn(history.ofCodecs().toBeDecodedBy(code));
         return Vouching.refusal(
-                code, it -> history.obstacleTo(it).or(() -> misread).or(() -> vouching.doubtAbout(it)));
+                code,
+                it -> history.obstacleTo(it)
+                        .or(() -> CanonicalKeys.obstacle(it.schema(), history.writers())
+                                .filter(_ -> savepoint.hasCanonicalKeys()))
+                        .or(() -> misread)
+                        .or(() -> vouching.doubtAbout(it)));
     }
 }

@@ -7,6 +7,7 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tries one stage's codecs on stored cells. It finds what a schema cannot: a format that changed under the same name. */
 public final class CellTrial {
@@ -154,7 +156,10 @@ public final class CellTrial {
     }
 
     private static <K> void requireSameKey(Codec<K> codec, byte[] stored, String otherwise) {
-        if (!Arrays.equals(stored, codec.encode(codec.decode(stored, 0, stored.length)))) {
+        K key = codec.decode(stored, 0, stored.length);
+        if (Stream.of(KeySpelling.values())
+                .noneMatch(spelling ->
+                        Arrays.equals(stored, spelling.applyTo(codec).encode(key)))) {
             throw new IllegalStateException(otherwise);
         }
     }
