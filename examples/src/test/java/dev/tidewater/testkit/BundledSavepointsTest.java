@@ -47,14 +47,14 @@ class BundledSavepointsTest {
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
     private static final Map<String, String> ADDED_IN =
             Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0");
-private static final List<String> IN_NO_RELEASE_YET = List.of("metering-accounts");
+    private static final List<String> IN_NO_RELEASE_YET = List.of("metering-accounts");
     private static final int PARTITIONS = 2;
 
     static Stream<Arguments> savepoints() {
         return ServiceLoader.load(JobProvider.class).stream()
                 .map(ServiceLoader.Provider::get)
                 .filter(provider -> provider.getClass().getName().startsWith("dev.tidewater.examples."))
-.filter(provider -> !IN_NO_RELEASE_YET.contains(provider.name()))
+                .filter(provider -> !IN_NO_RELEASE_YET.contains(provider.name()))
                 .flatMap(provider -> releasesWith(provider.name()).stream()
                         .map(release -> Arguments.of(release, Named.of(provider.name(), provider))));
     }

@@ -354,7 +354,8 @@ final class Options {
                 traffic,
                 shard,
                 laneCount,
-                linger, accounts);
+                linger,
+                accounts);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {
