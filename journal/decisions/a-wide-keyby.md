@@ -17,3 +17,17 @@ With R records a second spread evenly over P partitions, the slowest takes (P / 
 | 48 | 6,000 | 104 and 110 ms | 75 and 76 ms |
 
 These are two stretches of one simulated run each, before any change. No engine can close such a window sooner without guessing. Our guess had been the rounds of marks, which take a millisecond for each partition. They explain the last row only.
+
+## Why a lookup behind a `keyBy` costs more with a quiet table
+[Level 3 added 19 to 26 ms](cuts-and-turns-for-lookups.md#on-real-processes) to such a job. The cause is the poll for the cut. The first stage processes a read only once Kafka has confirmed where the table ended after it.
+Two workers, a controller and a broker shared four cores of a busy machine, with 200 events a second and a table of four partitions. Each row is one run of 15 s.
+
+| job | median | p99 |
+| --- | --- | --- |
+| no lookup | 16.6 ms | 40 ms |
+| a lookup, on 9d552cb60 | 31.5 ms | 66 ms |
+| a lookup, at level 3 | 47.3 ms | 84 ms |
+| the same in a patched build that reuses an old cut, which gives wrong answers | 31.9 ms | 67 ms |
+
+A poll took 8.5 ms, of which the denial of a growth was 0.7 and the confirmed ends the rest. It first waited 1.3 ms for the poll before it. The other 6 ms were not measured. They would fit the quarter of an interval for which a commit waits while a round is unfinished.
+The lookup's own stage then confirms the table's ends again, which level 2 did too. One of the two questions could go if the second stage trusted the record's cut, but [a purged table then went unnoticed](cuts-and-turns-for-lookups.md#wrong-guesses).

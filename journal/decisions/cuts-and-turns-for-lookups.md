@@ -57,7 +57,7 @@ The median time from sending an event to reading its result, in two runs:
 | quiet | 31 and 41 ms | 57 and 60 ms |
 | busy | 35 and 44 ms | 88 and 74 ms |
 
-So a quiet table is not free, as was hoped. No record waits for its turn then. The likely cause is that the first stage now waits for Kafka to confirm the cut, before the lookup's stage asks again. That was not traced, nor measured on a quiet machine.
+So a quiet table is not free, as was hoped. No record waits for its turn then. The first stage now [waits for Kafka to confirm the cut](a-wide-keyby.md#why-a-lookup-behind-a-keyby-costs-more-with-a-quiet-table), before the lookup's stage asks again.
 
 ## The model
 `turns.pml` has moves, gaps and savepoints. It has 3.6 million states, and 13 safeguards that it fails without. It has no growth of an input, and no full partition.

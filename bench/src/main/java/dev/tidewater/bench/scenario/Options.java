@@ -307,8 +307,8 @@ final class Options {
         require(!sparse || historySlots == History.KEPT_SLOTS, "--sparse cannot go with a shorter --history");
         require(agedDays >= 0, "--aged-days must not be negative");
         require(
-                !accounts || (jars.isEmpty() && !importHistory && shard.count() == 1),
-                "--accounts cannot go with --jar, --import or --shard");
+                !accounts || (jars.isEmpty() && !importHistory && !sparse && shard.count() == 1),
+                "--accounts cannot go with --jar, --import, --sparse or --shard");
         require(
                 keptHistory == null || (importHistory && store == null && url == null && !handicaps.slowS3),
                 "--keep-history needs --import, and cannot go with --store, --slow-s3 or --url");
