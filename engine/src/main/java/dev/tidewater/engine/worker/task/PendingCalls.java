@@ -65,7 +65,7 @@ final class PendingCalls {
     private long lastEventRank = -1;
     private DueTimes latestTimes = DueTimes.NONE;
 
-    /** While any processing-time timer is pending, both clocks stand where they were when the first was added. */
+    /** While any processing-time timer is pending, both clocks and the turns of held records stand where they were when the first was added. */
     private int processingTimers;
 
     private long frozenWatermark;
@@ -178,7 +178,9 @@ final class PendingCalls {
         if (isInProcessingTime(timer)) {
             frozenWatermark = watermark();
             frozenTimes = Objects.requireNonNullElse(fixedTimes(), times);
-            processingTimers++;
+            if (processingTimers++ == 0) {
+                Objects.requireNonNull(timers).freezeTurns();
+            }
         }
         long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, timer, times);
         PendingCall pending = add(key, new OfTimer(timer, nowMillis), Watermark.of(watermark), timerShare);
@@ -200,7 +202,9 @@ final class PendingCalls {
             case OfTimer timer -> {
                 byTimer.remove(timer.timer());
                 timerShare.addKeyBytes(-unusualBytesOf(timer.timer()));
-                processingTimers -= isInProcessingTime(timer.timer()) ? 1 : 0;
+                if (isInProcessingTime(timer.timer()) && --processingTimers == 0) {
+                    Objects.requireNonNull(timers).thawTurns();
+                }
             }
         }
         if (--pending.key.calls == 0) {
