@@ -744,6 +744,7 @@
 - [TY1. In a short backlog, a part of a clock's error was taken for the whole](bugs/bug-TY1-part-of-an-error-taken-for-the-whole.md)
 - [TZ1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TZ1-a-forgotten-leap-makes-a-stamp-early.md)
 - [TZ2. A split stream that had not begun seems to have begun](bugs/bug-TZ2-a-split-stream-seems-to-have-begun.md)
+- [TZ20. A restore on another number of partitions makes held records late](bugs/bug-TZ20-a-restore-makes-held-records-late.md)
 - [TZ3. After a raise to level 3, running workers took no turns](bugs/bug-TZ3-no-turns-after-a-raise.md)
 - [TZ4. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TZ4-cut-key-groups-after-a-raise.md)
 - [TZ5. A restore forgets where its gap began](bugs/bug-TZ5-a-restore-forgets-a-confirmed-end.md)

@@ -8,6 +8,6 @@ Found by `BroadcastTurnsTest`, whose seed 14 met such a merge once the fix of [T
 
 **Fix.** The merged range starts no higher than any part that holds records. The other keys become leads, which now last until both the offset and the watermark have caught up with them.
 
-**Not tried.** A restore that gives such a stage another number of partitions takes the highest watermark of those that its keys come from, whatever they hold.
+A restore on another number of partitions [had the same fault](bug-TZ20-a-restore-makes-held-records-late.md).
 
 **Tests.** `HeldRecordsMergeTest`, on checkpoints alone. The seed meets the merge in b68d991bc, but later changes of timing have moved it.

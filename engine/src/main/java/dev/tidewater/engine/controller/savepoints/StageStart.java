@@ -155,6 +155,9 @@ final class StageStart {
     /** What can be told without reading any record. */
     Optional<String> obstacle(Origin origin) {
         boolean skipLostInput = origin.skipLostInput();
+        if (mode == Mode.INTERNAL) {
+            return harmToHeldRecords();
+        }
         if (mode != Mode.RESUME) {
             return loss().filter(_ -> !skipLostInput)
                     .map(loss ->
@@ -183,6 +186,38 @@ final class StageStart {
                         "its input no longer has all the saved offsets. To keep those that it has, and accept the following, give --skip-lost-input. "
                                 + loss + ifOther)
                 .or(() -> doubtAbout(was, now).filter(_ -> !origin.sameInput()));
+    }
+
+    /**
+     * A range that holds records for their turns keeps its watermark behind them. Keys that come together from several partitions can have
+     * only one watermark, and a lower one would open the others' closed windows again.
+     */
+    private Optional<String> harmToHeldRecords() {
+        for (int partition = 0; mixesPartitions() && partition < modulus(); partition++) {
+            List<Checkpoint> holders = originsOf(partition)
+                    .boxed()
+                    .flatMap(origin -> savepoint.partsOf(number, origin).stream())
+                    .filter(part -> part.broadcastPast()
+                            .filter(BroadcastPast::mayHoldRecords)
+                            .isPresent())
+                    .toList();
+            for (int until : boundsOf(partition)) {
+                int hash = until - 1;
+                long watermark = watermarkOf(partition, hash);
+                if (holders.stream()
+                        .anyMatch(part -> part.range().slice().contains(hash) && part.watermarkOf(hash) < watermark)) {
+                    return Optional.of(
+                            ("stage %s holds records that wait for a change of a broadcast table. With %d partitions they would be late, since they would meet"
+                                            + " keys whose watermark was further on. Give topic %s a multiple of %d partitions, or take another savepoint while the table is quiet")
+                                    .formatted(
+                                            stage.name(),
+                                            partitions(),
+                                            layout.inputs().get(number).topic(),
+                                            saved.partitions()));
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     /** Offsets of 0 pass over nothing, whatever the topic. */
