@@ -77,8 +77,9 @@ They also missed [TB5](../bugs/bug-TB5-late-record-overtakes-after-a-growth.md),
 
 A second reader accepted the last three changes. After them, a join was also allowed to count a held change by its timestamp if a node's clock has jumped, since the design keeps that rule for leaps.
 
-Two later changes have had no second reader:
+Three later changes have had no second reader:
 - **A raise counts from when the level is in force.** The status shows a level as soon as it is required. In seed 67 of 21eb6f1ce the workers were down, so the raise waited 17 s for their moves. The check held that backlog to level 3, and reported a miss by a sender that was 64 ms slow. The job was right.
+- **An input that grows while no controller runs is in a gap.** The check took the workers for witnesses, by a status from before the outage. But a range stands still at a growth until a leader has logged it, and nobody watches the new partitions. One of 400 seeds of `LOOKUP_BY_A_TIMER` showed that.
 - **A leap excuses only the joins that it can reach.** Some clock must have jumped between the event's arrival and its result, or a node must have started in that time after an earlier jump. With jumps alone, 7 of 40 seeds failed, and all passed once such starts counted: a node that starts brings its wrong clock, or goes a minute past a stored time.
 
 ## What it leaves out

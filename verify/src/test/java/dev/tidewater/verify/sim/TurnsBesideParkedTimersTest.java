@@ -12,6 +12,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,9 +53,19 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
         }
     }
 
+    private final AtomicBoolean isMended;
+
     TurnsBesideParkedTimersTest() {
+        AtomicBoolean mended = new AtomicBoolean();
+        isMended = mended;
         Pipeline pipeline = new Pipeline();
         pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING).eventTime(EventTime.ofRecords(Duration.ZERO)))
+                .filter(value -> {
+                    if (value.equals("stuck") && !mended.get()) {
+                        throw new IllegalStateException("the job has not been mended");
+                    }
+                    return !value.equals("stuck");
+                })
                 .keyBy(String::strip, Codecs.STRING, Codecs.STRING)
                 .process("polling", new Polling())
                 .join(PRICES, _ -> "key", (_, row) -> priceOf(row))
@@ -62,22 +73,29 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
         super(pipeline.job());
     }
 
-    /** Each event fires the timer of the one before it. With many keys polling, some timer in processing time is always under way. */
+    /** Records are held for a blocked partition, and each fires the timer of the one before it. With many keys polling, some timer in processing time is always under way. */
     @Test
     void noRecordPassesATimerInEventTimeThatBelongsBeforeIt() {
+        cluster.kafka().grow(INPUT, 2);
         startOneWorker();
-        LongStream.range(0, 8).forEach(key -> write(INPUT, "key", "poll" + key, 0));
-        Runnable wake = begin(Outage.PAUSE);
+        LongStream.range(0, 40).forEach(key -> send(keyIn(0), "poll" + key));
+        pass(5);
         for (int price = 2; price <= 20; price++) {
             price("key", "" + price);
-            write(INPUT, "key", "remind", 0);
+            send(keyIn(0), "remind");
+            send(keyIn(1), "stuck");
+            pass(1);
         }
-        wake.run();
-        pass(20);
+        isMended.set(true);
+        pass(60);
 
         assertThat(problems()).isEmpty();
         assertThat(counts().stream().skip(1))
                 .isEqualTo(LongStream.rangeClosed(3, 20).boxed().toList());
+    }
+
+    private String keyIn(int partition) {
+        return LongStream.range(0, 99).mapToObj(number -> "k" + number).filter(key -> scenario.partitionOf(key, 2) == partition).findFirst().orElseThrow();
     }
 
     @Test

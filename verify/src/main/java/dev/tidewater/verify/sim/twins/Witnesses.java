@@ -31,6 +31,9 @@ final class Witnesses {
     private boolean areWorkersSettled;
     private boolean hasLatestLevel;
 
+    /** When some controller last watched. */
+    private long controlledMillis;
+
     Witnesses(Twin twin) {
         this.twin = twin;
     }
@@ -50,7 +53,8 @@ final class Witnesses {
         for (Machine controller : twin.cluster.controllers()) {
             hasController |= hasStarted(controller, nowMillis);
         }
-        if (!hasController && !areWorkersSettled) {
+        controlledMillis = hasController ? nowMillis : controlledMillis;
+        if (!hasController && (!areWorkersSettled || hasInputGrownSince(controlledMillis))) {
             twin.history.gaps().add(nowMillis - POLL_MILLIS, nowMillis);
         }
         if (twin.recipe().raisesLevel() && !hasLatestLevel) {
@@ -61,6 +65,11 @@ final class Witnesses {
                     && usesLatestLevel(status.features().orElseThrow(), nowMillis);
         }
         twin.world.timeline().after(POLL_MILLIS * Timeline.MILLIS, this::follow);
+    }
+
+    /** Workers follow a growth only on a leader's word, and until then they do not read that topic. */
+    private boolean hasInputGrownSince(long millis) {
+        return Script.TOPICS.stream().anyMatch(topic -> twin.history.growthsOf(topic).ceilingKey(millis) != null);
     }
 
     /** The status shows a level as soon as it is required. Nobody uses it until the moves under way have ended, which needs workers. */
