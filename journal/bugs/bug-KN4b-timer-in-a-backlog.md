@@ -25,4 +25,4 @@ With sound clocks, a window in the first stage then gave the results of calm, af
 But timers then shared [BV6a](bug-BV6a-a-wrong-clock-that-nobody-saw.md): a window that a slow sender closed missed an acknowledged change, which it sees in d85756c7. So the attempt was undone.
 `BroadcastStagesTest.aWindowMissesNoChangeIfItIsClosedByASenderWhoseClockFellBehindInTheOutage` showed that.
 
-**Tests.** Both traits, `LookupsAfterAGrowthTest`, `TurnStepsTest`, `BroadcastTurnsTest` and `BroadcastStagesTest.aWindowInABacklogSeesTheRowsOfCalm`. Only the twins cover the two rules about progress, which have no planted bug.
+**Tests.** Both traits, `LookupsAfterAGrowthTest`, `TurnStepsTest`, `BroadcastTurnsTest` and `BroadcastStagesTest.aWindowInABacklogSeesTheRowsOfCalm`. Only the twins cover the two rules about progress and the turns that stand still, in about one seed of 200 each. Scripted runs passed without them, so they have no planted bugs.

@@ -9,4 +9,4 @@ the effects of the parked one, and deleted the record's timer. The record stayed
 
 **Fix.** It now holds the turns still too. A stop or an `order-join` answer can also release held records, so `Sequencer` lets a parked call keep its turn, whatever has fallen due. `CallWindow` throws if it is asked for another call meanwhile.
 
-**Tests.** `TurnsBesideParkedTimersTest` and `SequencerTest.aCallThatHasBeenParkedKeepsItsTurn`.
+**Tests.** `TurnsBesideParkedTimersTest` and `SequencerTest.aCallThatHasBeenParkedKeepsItsTurn`. Either half of the fix guards the first, so neither has a planted bug.

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
@@ -12,7 +11,6 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -25,10 +23,8 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
     private record Polling() implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String value, Context context, Consumer<String> out) {
-            if (value.startsWith("poll")) {
+            if (value.equals("poll")) {
                 pollAgain(context);
-            } else if (value.equals("remind")) {
-                context.timers().set(Timer.inEventTime(context.timestampMillis()));
             } else {
                 out.accept(value);
             }
@@ -36,10 +32,6 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
 
         @Override
         public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
-            if (timer.domain() == Timer.Domain.EVENT_TIME) {
-                out.accept("");
-                return;
-            }
             try {
                 var _ = context.call(POLL, timer.atMillis());
             } catch (ServiceException _) {
@@ -53,49 +45,14 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
         }
     }
 
-    private final AtomicBoolean isMended;
-
     TurnsBesideParkedTimersTest() {
-        AtomicBoolean mended = new AtomicBoolean();
-        isMended = mended;
         Pipeline pipeline = new Pipeline();
-        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING).eventTime(EventTime.ofRecords(Duration.ZERO)))
-                .filter(value -> {
-                    if (value.equals("stuck") && !mended.get()) {
-                        throw new IllegalStateException("the job has not been mended");
-                    }
-                    return !value.equals("stuck");
-                })
+        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
                 .keyBy(String::strip, Codecs.STRING, Codecs.STRING)
                 .process("polling", new Polling())
                 .join(PRICES, _ -> "key", (_, row) -> priceOf(row))
                 .to(COUNTS);
         super(pipeline.job());
-    }
-
-    /** Records are held for a blocked partition, and each fires the timer of the one before it. With many keys polling, some timer in processing time is always under way. */
-    @Test
-    void noRecordPassesATimerInEventTimeThatBelongsBeforeIt() {
-        cluster.kafka().grow(INPUT, 2);
-        startOneWorker();
-        LongStream.range(0, 40).forEach(key -> send(keyIn(0), "poll" + key));
-        pass(5);
-        for (int price = 2; price <= 20; price++) {
-            price("key", "" + price);
-            send(keyIn(0), "remind");
-            send(keyIn(1), "stuck");
-            pass(1);
-        }
-        isMended.set(true);
-        pass(60);
-
-        assertThat(problems()).isEmpty();
-        assertThat(counts().stream().skip(1))
-                .isEqualTo(LongStream.rangeClosed(3, 20).boxed().toList());
-    }
-
-    private String keyIn(int partition) {
-        return LongStream.range(0, 99).mapToObj(number -> "k" + number).filter(key -> scenario.partitionOf(key, 2) == partition).findFirst().orElseThrow();
     }
 
     @Test

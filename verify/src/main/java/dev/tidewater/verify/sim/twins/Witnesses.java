@@ -69,7 +69,8 @@ final class Witnesses {
 
     /** Workers follow a growth only on a leader's word, and until then they do not read that topic. */
     private boolean hasInputGrownSince(long millis) {
-        return Script.TOPICS.stream().anyMatch(topic -> twin.history.growthsOf(topic).ceilingKey(millis) != null);
+        return Script.TOPICS.stream()
+                .anyMatch(topic -> twin.history.growthsOf(topic).ceilingKey(millis) != null);
     }
 
     /** The status shows a level as soon as it is required. Nobody uses it until the moves under way have ended, which needs workers. */
