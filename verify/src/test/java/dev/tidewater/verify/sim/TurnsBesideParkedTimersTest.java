@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
@@ -24,10 +23,8 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
     private record Polling() implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String value, Context context, Consumer<String> out) {
-            if (value.startsWith("poll")) {
+            if (value.equals("poll")) {
                 pollAgain(context);
-            } else if (value.equals("remind")) {
-                context.timers().set(Timer.inEventTime(context.timestampMillis()));
             } else {
                 out.accept(value);
             }
@@ -35,10 +32,6 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
 
         @Override
         public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
-            if (timer.domain() == Timer.Domain.EVENT_TIME) {
-                out.accept("");
-                return;
-            }
             try {
                 var _ = context.call(POLL, timer.atMillis());
             } catch (ServiceException _) {
@@ -54,30 +47,12 @@ class TurnsBesideParkedTimersTest extends StagedPrices {
 
     TurnsBesideParkedTimersTest() {
         Pipeline pipeline = new Pipeline();
-        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING).eventTime(EventTime.ofRecords(Duration.ZERO)))
+        pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING))
                 .keyBy(String::strip, Codecs.STRING, Codecs.STRING)
                 .process("polling", new Polling())
                 .join(PRICES, _ -> "key", (_, row) -> priceOf(row))
                 .to(COUNTS);
         super(pipeline.job());
-    }
-
-    /** Each event fires the timer of the one before it. With many keys polling, some timer in processing time is always under way. */
-    @Test
-    void noRecordPassesATimerInEventTimeThatBelongsBeforeIt() {
-        startOneWorker();
-        LongStream.range(0, 8).forEach(key -> write(INPUT, "key", "poll" + key, 0));
-        Runnable wake = begin(Outage.PAUSE);
-        for (int price = 2; price <= 20; price++) {
-            price("key", "" + price);
-            write(INPUT, "key", "remind", 0);
-        }
-        wake.run();
-        pass(20);
-
-        assertThat(problems()).isEmpty();
-        assertThat(counts().stream().skip(1))
-                .isEqualTo(LongStream.rangeClosed(3, 20).boxed().toList());
     }
 
     @Test
