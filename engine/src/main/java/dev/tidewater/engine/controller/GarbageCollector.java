@@ -1,5 +1,7 @@
 package dev.tidewater.engine.controller;
 
+import java.util.LinkedHashSet;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -147,23 +149,19 @@ final class GarbageCollector {
 
     private List<Checkpoint> readersOf(Roots job) {
         List<Checkpoint> roots = job.known();
-        return Stream.of(roots, waysBackOf(roots), savepointParts())
-                .flatMap(Collection::stream)
-                .toList();
+        return Stream.of(roots, savepointParts()).flatMap(Collection::stream).toList();
     }
 
     private List<Checkpoint> withFallbacks(List<Checkpoint> readers) {
         return Stream.concat(readers.stream(), state.fallbacks().stream()).toList();
     }
 
-    private static List<Checkpoint> waysBackOf(List<Checkpoint> roots) {
-        return roots.stream()
-                .filter(root -> root.wayBack().isPresent())
-                .map(Checkpoint::goneBack)
-                .toList();
-    }
+    /** With those of its way back. */
+private static Stream<SstView> layersOf(Checkpoint root) {
+return Stream.concat(root.layers().stream(), root.wayBack().stream().flatMap(way -> way.replaced().stream()));
+}
 
-    private List<Checkpoint> savepointParts() {
+private List<Checkpoint> savepointParts() {
         return state.savingUnderWay().map(LoggedSavepoint::parts).orElse(List.of());
     }
 
@@ -181,7 +179,10 @@ final class GarbageCollector {
         for (UnfinishedTerm term : state.outputs().unfinished()) {
             keepFrom[term.admission().journal()] = term.from().seekOffset();
         }
-        roots.forEach(root -> spare(root.spans(), keepFrom));
+        roots.forEach(root -> {
+spare(root.spans(), keepFrom);
+root.wayBack().ifPresent(way -> spare(way.spans(), keepFrom));
+});
         unheard.forEach(epoch -> epoch.journalsAmong(keepFrom.length).forEach(journal -> keepFrom[journal] = 0));
         List<Partition> journals =
                 IntStream.range(0, keepFrom.length).mapToObj(context::journal).toList();
@@ -224,7 +225,7 @@ final class GarbageCollector {
      */
     private void letGoOf(SavepointId origin, List<Checkpoint> roots) {
         if (releasing
-                || roots.stream().flatMap(root -> root.layers().stream()).anyMatch(layer -> origin.owns(layer.run()))) {
+                || roots.stream().flatMap(GarbageCollector::layersOf).anyMatch(layer -> origin.owns(layer.run()))) {
             return;
         }
         releasing = true;
@@ -252,33 +253,37 @@ final class GarbageCollector {
         if (deleting == 0) {
             if (!savepoints.isCutting()) {
                 Roots latest = Roots.of(state, heartbeats);
-                // What replaced an audited run meanwhile has not been seen in the store, so both stay for now.
-                List<Checkpoint> roots = Stream.concat(
-                                audited.known().stream(), withFallbacks(readersOf(latest)).stream())
-                        .toList();
-                delete(garbageAmong(
-                        listing,
-                        roots,
-                        runPartitions.beyondTheUnheard(audited).and(runPartitions.beyondTheUnheard(latest))));
+                // The listing lacks the audited runs. What replaced one meanwhile has not been seen in the store, so both stay for now.
+                List<Checkpoint> roots = Stream.concat(withFallbacks(readersOf(latest)).stream(), Preloads.asRoots(state.layout()).stream()).toList();
+                deleteUnnamed(listing.stream().filter(runPartitions.beyondTheUnheard(audited).and(runPartitions.beyondTheUnheard(latest)))
+.filter(name -> SstName.parse(name).filter(this::isSettled).isPresent()).toList(), roots);
+delete(ControlCopies.outdatedAmong(listing).toList());
             }
             replaceScatterNotes(listing);
             delete(lateFiler.garbageAmong(listing));
         }
     }
 
-    private List<String> garbageAmong(Set<String> names, List<Checkpoint> roots, Predicate<String> isNotHeld) {
-        Set<String> live = Stream.concat(roots.stream(), Preloads.asRoots(state.layout()).stream())
-                .flatMap(root -> root.layers().stream())
-                .map(layer -> layer.run().name())
-                .collect(Collectors.toSet());
-        Stream<String> runs = names.stream()
-                .filter(name -> !live.contains(name)
-                        && isNotHeld.test(name)
-                        && SstName.parse(name).filter(this::isSettled).isPresent());
-        return Stream.concat(runs, ControlCopies.outdatedAmong(names)).toList();
-    }
+    /** @param settled as of the same moment as the roots, which are searched off this thread */
+private void deleteUnnamed(List<String> settled, List<Checkpoint> roots) {
+if (settled.isEmpty()) {
+return;
+}
+Tasks.Task<List<String>> search = () -> {
+Set<String> garbage = new LinkedHashSet<>(settled);
+roots.stream().flatMap(GarbageCollector::layersOf).forEach(layer -> garbage.remove(layer.run().name()));
+return List.copyOf(garbage);
+};
+deleting++;
+ports.tasks().submit(Tasks.Kind.LOCAL_WORK, search, result -> {
+deleting--;
+if (result instanceof Result.Ok<List<String>>(List<String> garbage)) {
+delete(garbage);
+}
+});
+}
 
-    /** Each is deleted only once the control log has confirmed that it says the same. */
+/** Each is deleted only once the control log has confirmed that it says the same. */
     private void replaceScatterNotes(Set<String> listing) {
         String instance = state.layout().instance();
         List<String> notes = ScatterNotes.among(listing, instance);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller;
 
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.graph.GraphDrainer;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -105,7 +106,8 @@ final class Leader implements RpcEndpoint.Handler {
     private final ProgressRelay progressRelay;
     private final GraphDrainer drainer;
     private final FeatureLevelRaiser levels;
-    private final Parts parts = new Parts();
+    private final Memo<List<EpochState>> unsettled;
+private final Parts parts = new Parts();
 
     private Leader(
             LeaderContext unguarded,
@@ -164,7 +166,8 @@ final class Leader implements RpcEndpoint.Handler {
         this.drainer = new GraphDrainer(context, heartbeats, admissions.lobby());
         this.overview = new StatusBuilder(
                 context, heartbeats, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
-        this.replies = new DurableReplies(context, overview);
+        this.unsettled = new Memo<>(state::rosterChanges, () -> state.epochStates().stream().filter(epochState -> epochState.isClosed() || state.hasEnded(epochState.owner())).toList());
+this.replies = new DurableReplies(context, overview);
 
         // A problem that explains others is listed before them.
         parts.reporting(levels::problems);
@@ -465,7 +468,7 @@ final class Leader implements RpcEndpoint.Handler {
 
     private void tick() {
         parts.tick();
-        List.copyOf(state.epochStates()).forEach(this::reconcile);
+        unsettled.get().forEach(this::reconcile);
         planning.tick();
         context.ports().loop().schedule(context.settings().tickInterval(), this::tick);
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import java.util.List;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Network;
@@ -115,7 +116,14 @@ public final class RpcEndpoint implements Network.Listener {
         network.send(peer, Lane.URGENT, Message.FORMAT.encode(notice));
     }
 
-    /** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */
+    public void sendToAll(List<Address> peers, Message.Notice notice) {
+if (!peers.isEmpty()) {
+byte[] message = Message.FORMAT.encode(notice);
+peers.forEach(peer -> network.send(peer, Lane.URGENT, message));
+}
+}
+
+/** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */
     public <T extends Response> void call(
             Address peer,
             String instance,

@@ -36,6 +36,7 @@ public final class Assignments {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
+private final ReportWatch holding;
     private final Set<Term> toSend = new TreeSet<>();
     private final List<Address> upToDate = new ArrayList<>();
 
@@ -48,6 +49,7 @@ public final class Assignments {
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
+this.holding = heartbeats.watch(report -> report.restatement().checkpoints().stream().anyMatch(Assignments::mayHoldRecords));
         this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
     }
 
@@ -145,7 +147,7 @@ public final class Assignments {
         heldRecords = findHeldRecords();
         Message.Unchanged unchanged =
                 new Message.Unchanged(context.exchange().address(), heldRecords, findIdleUntilWatermark());
-        upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
+        context.exchange().sendToAll(upToDate, unchanged);
         upToDate.clear();
     }
 
@@ -259,18 +261,16 @@ public final class Assignments {
 
     /** Those in the workers' last checkpoints. */
     private List<HeldRecord> findHeldRecords() {
-        Stream<Checkpoint> reported = state.members().stream()
-                .flatMap(member -> heartbeats.reportOf(member.term()).stream())
-                .flatMap(report -> report.restatement().checkpoints().stream());
-        return reported.filter(
-                        checkpoint -> !checkpoint.source().futureRecords().isEmpty()
-                                || !checkpoint.added().isEmpty())
-                .flatMap(this::heldRecordsIn)
+        return holding.reports().stream().flatMap(report -> report.restatement().checkpoints().stream()).filter(Assignments::mayHoldRecords).flatMap(this::heldRecordsIn)
                 .distinct()
                 .toList();
     }
 
-    private Stream<HeldRecord> heldRecordsIn(Checkpoint checkpoint) {
+    private static boolean mayHoldRecords(Checkpoint checkpoint) {
+return !checkpoint.source().futureRecords().isEmpty() || checkpoint.added().stream().anyMatch(added -> !added.position().futureRecords().isEmpty());
+}
+
+private Stream<HeldRecord> heldRecordsIn(Checkpoint checkpoint) {
         JobTopology layout = state.layout();
         return checkpoint
                 .sources(layout.locate(checkpoint.range().partition()).index())

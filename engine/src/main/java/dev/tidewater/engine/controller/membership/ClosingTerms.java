@@ -89,7 +89,12 @@ public final class ClosingTerms {
         return closers.remove(term) != null;
     }
 
-    /** @see OutputFinisher#doubts */
+    /** Those that have yet to end. */
+public Set<Term> open() {
+return closers.keySet();
+}
+
+/** @see OutputFinisher#doubts */
     public List<OutputDoubt> doubtsOf(Term term, List<Resumption> resumptions) {
         return finisherOf(term).map(finisher -> finisher.doubts(resumptions)).orElse(List.of());
     }

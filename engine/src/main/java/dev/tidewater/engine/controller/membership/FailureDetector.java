@@ -1,5 +1,9 @@
 package dev.tidewater.engine.controller.membership;
 
+import java.util.Set;
+import java.util.TreeSet;
+import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.journal.JournalRecord;
@@ -32,7 +36,8 @@ public final class FailureDetector {
     private final HeartbeatTracker heartbeats;
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
-    private final SilenceRule silence;
+    private final Memo<List<Term>> orderedToEnd;
+private final SilenceRule silence;
     private final SickWorkers sickWorkers;
     private final SlowWorkers slowWorkers;
 
@@ -54,7 +59,10 @@ public final class FailureDetector {
         this.heartbeats = heartbeats;
         this.admissions = admissions;
         this.fence = fence;
-        this.silence = new SilenceRule(context, heartbeats, storeAnswers);
+        this.orderedToEnd = heartbeats.whileRosterStands(() -> context.state().members().stream()
+.filter(member -> !member.resumptions().isEmpty() || context.state().layout().outdates(member.term()))
+.map(Member::term).filter(heartbeats::isAlive).toList());
+this.silence = new SilenceRule(context, heartbeats, storeAnswers);
         this.sickWorkers = new SickWorkers(context, heartbeats, storeLacksRuns, fence);
         this.slowWorkers = new SlowWorkers(
                 context, heartbeats, () -> storeAnswers.getAsBoolean() && !storeLacksRuns.getAsBoolean(), fence);
@@ -100,27 +108,29 @@ public final class FailureDetector {
                 Math.max(0, elapsedNanos - 2 * context.settings().tickInterval().toNanos());
         lastTickNanos = now;
 
-        List<Member> alive = context.state().members().stream()
-                .filter(member -> heartbeats.isAlive(member.term()))
-                .toList();
-        silence.tick(alive, now);
-        answered = 0;
-        unanswered = 0;
-        for (Member member : alive) {
-            HeartbeatTracker.Presence presence = heartbeats.of(member.term());
-            presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
-            if (heartbeats.isResponsive(member.term())) {
-                answered += presence.unanswered ? 0 : 1;
-                unanswered += presence.unanswered ? 1 : 0;
-            }
-        }
-        context.decisions().noteWhetherAlone(answered + unanswered == 0);
-        // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
-        if (alive.stream().anyMatch(member -> heartbeats.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
-            alive.forEach(member -> check(member, heartbeats.of(member.term()), now));
-        }
-        sickWorkers.tick(alive);
-        slowWorkers.tick(now);
+        silence.tick(now);
+answered = 0;
+unanswered = 0;
+Set<Term> suspects = new TreeSet<>(orderedToEnd.get());
+for (HeartbeatTracker.Presence presence : heartbeats.alive()) {
+presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
+if (presence.isResponsive(now)) {
+answered += presence.unanswered ? 0 : 1;
+unanswered += presence.unanswered ? 1 : 0;
+}
+if (presence.isQuiet(now) || now >= presence.deadlineNanos || presence.behindSinceNanos < now || presence.stalled) {
+suspects.add(presence.term);
+} else {
+presence.wellSinceNanos = Long.MAX_VALUE;
+}
+}
+context.decisions().noteWhetherAlone(answered + unanswered == 0);
+// If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
+if (answered + unanswered > 0 || admissions.isAnyoneWaiting()) {
+suspects.forEach(term -> check(context.state().member(term), heartbeats.of(term), now));
+}
+sickWorkers.tick();
+slowWorkers.tick(now);
     }
 
     public List<Problem> problems() {

@@ -1,5 +1,13 @@
 package dev.tidewater.engine.controller.membership;
 
+import java.util.LinkedHashMap;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
@@ -24,6 +32,7 @@ import java.util.Optional;
 public final class HeartbeatTracker {
     /** One term. */
     static final class Presence {
+final Term term;
         long deadlineNanos;
         long heardNanos;
         int disconnects;
@@ -88,9 +97,12 @@ public final class HeartbeatTracker {
 
         boolean onProbation;
         boolean hasRecord;
-        boolean beingReplaced;
+        
 
-        /** Whether its worker has asked for another term since it was last heard. */
+        /** Whether its last report shows a commit or a release that is stuck. */
+boolean stalled;
+
+/** Whether its worker has asked for another term since it was last heard. */
         boolean abandoned;
 
         private long firstHeardNanos = Long.MAX_VALUE;
@@ -101,15 +113,40 @@ public final class HeartbeatTracker {
         private long reportedVersion;
         private Optional<Report> report = Optional.empty();
 
-        Optional<Report> report() {
-            return report;
-        }
+        Presence(Term term) {
+this.term = term;
+}
+
+Optional<Report> report() {
+return report;
+}
+
+boolean isOverdue(long nowNanos) {
+return Math.min(deadlineNanos, reportDeadlineNanos) <= nowNanos;
+}
+
+/** For one that is alive. */
+boolean isResponsive(long nowNanos) {
+return firstHeardNanos != Long.MAX_VALUE && !isOverdue(nowNanos);
+}
+
+/** Whether it has missed two heartbeats. */
+boolean isQuiet(long nowNanos) {
+return nowNanos - heardNanos >= timeoutNanos / 3;
+}
     }
 
     private final LeaderContext context;
     private final StandbyHeartbeats overheard;
     private final Reachability inputs;
     private final Map<Term, Presence> presences = new HashMap<>();
+
+/** Those of the members that it has not given up on, oldest first. */
+private final Map<Term, Presence> alive = new LinkedHashMap<>();
+
+private final Set<Term> beingReplaced = new HashSet<>();
+private final List<ReportWatch> watches = new ArrayList<>();
+private long givenUp;
 
     public HeartbeatTracker(LeaderContext context, StandbyHeartbeats overheard) {
         this.overheard = overheard;
@@ -118,11 +155,38 @@ public final class HeartbeatTracker {
                 context.ports().loop(),
                 context.settings().failureTimeout(),
                 context.ports().log()::estimateExtent);
-    }
+context.state().members().forEach(member -> alive.put(member.term(), of(member.term())));
+}
+
+/** Must be called before the first heartbeat. */
+public ReportWatch watch(Predicate<Report> condition) {
+watches.add(new ReportWatch(condition));
+return watches.getLast();
+}
+
+public ReportWatch watchRanges(Predicate<RangeStatus> condition) {
+return watch(report -> {
+for (RangeStatus range : report.ranges()) {
+if (condition.test(range)) {
+return true;
+}
+}
+return false;
+});
+}
+
+/** For a walk that looks only at the members' roles, the epochs, and who is alive. */
+public <T> Memo<T> whileRosterStands(Supplier<T> walk) {
+return new Memo<>(() -> context.state().rosterChanges() + givenUp, walk);
+}
+
+Collection<Presence> alive() {
+return alive.values();
+}
 
     Presence of(Term term) {
         return presences.computeIfAbsent(term, it -> {
-            Presence presence = new Presence();
+            Presence presence = new Presence(term);
             presence.timeoutNanos = timeoutNanosFor(
                     context.state().findMember(term).map(Member::timeoutMillis).orElse(0L));
             presence.faultChangedNanos = context.nanos();
@@ -140,7 +204,8 @@ public final class HeartbeatTracker {
     /** Is called before the term is a member. */
     void onAdmitted(Term term, long timeoutMillis) {
         Presence presence = of(term);
-        presence.untold = true;
+        alive.put(term, presence);
+presence.untold = true;
         presence.starting = true;
         presence.timeoutNanos = timeoutNanosFor(timeoutMillis);
         presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
@@ -172,6 +237,10 @@ public final class HeartbeatTracker {
         presence.fault = fault;
         presence.firstHeardNanos = Math.min(presence.firstHeardNanos, context.nanos());
         presence.report = Optional.of(heartbeat.report());
+presence.stalled = isStalled(heartbeat.report());
+for (ReportWatch watch : watches) {
+watch.onReport(member.term(), heartbeat.report());
+}
         // What it says to a new leader at first is about the time before.
         presence.unanswered =
                 heartbeat.unanswered() && context.nanos() - presence.firstHeardNanos > presence.timeoutNanos;
@@ -186,8 +255,7 @@ public final class HeartbeatTracker {
 
     /** An input that this leader cannot reach either is no fault of the worker's. */
     private Optional<String> faultIn(Report report) {
-        return report.fault()
-                .or(() -> report.unreachedInputs().stream()
+        return report.fault().or(() -> report.unreachedInputs().stream()
                         .filter(inputs::reaches)
                         .findFirst()
                         .map(input -> "it cannot reach the broker of " + input + ", which the controller can"));
@@ -211,6 +279,8 @@ public final class HeartbeatTracker {
     public RecoveryPoint giveUpOn(Member member) {
         Presence presence = of(member.term());
         presence.failed = true;
+alive.remove(member.term());
+givenUp++;
         presence.countsDisconnectsUntilNanos = Math.min(
                 presence.countsDisconnectsUntilNanos,
                 context.nanos() + context.settings().tickInterval().toNanos());
@@ -230,10 +300,13 @@ public final class HeartbeatTracker {
 
     public void forget(Term term) {
         presences.remove(term);
+alive.remove(term);
+beingReplaced.remove(term);
+watches.forEach(watch -> watch.forget(term));
     }
 
     public boolean isAlive(Term term) {
-        return context.state().findMember(term).isPresent() && !of(term).failed;
+        return alive.containsKey(term);
     }
 
     /** Whether it is alive and may be given new epochs. A term of a former graph would begin them by a topology that is out of date. */
@@ -243,7 +316,8 @@ public final class HeartbeatTracker {
 
     /** Whether it has reported, and goes on doing so. */
     public boolean isResponsive(Term term) {
-        return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
+        Presence presence = alive.get(term);
+return presence != null && presence.isResponsive(context.nanos());
     }
 
     /**
@@ -273,8 +347,20 @@ public final class HeartbeatTracker {
 
     /** Whether it is slow, and is to hand its ranges to a spare. It then becomes a spare itself, and does not exit. */
     public boolean isBeingReplaced(Term term) {
-        return of(term).beingReplaced;
-    }
+        return beingReplaced.contains(term);
+}
+
+public boolean isAnyBeingReplaced() {
+return !beingReplaced.isEmpty();
+}
+
+void setBeingReplaced(Term term, boolean replaced) {
+if (replaced) {
+beingReplaced.add(term);
+} else {
+beingReplaced.remove(term);
+}
+}
 
     /** Whether it is too soon to say if it can commit. */
     public boolean isUntried(Term term) {
@@ -313,7 +399,7 @@ public final class HeartbeatTracker {
 
     /** Whether its next heartbeat should have come by now. */
     public boolean isOverdue(Term term) {
-        return Math.min(of(term).deadlineNanos, of(term).reportDeadlineNanos) <= context.nanos();
+        return of(term).isOverdue(context.nanos());
     }
 
     /** Whether nothing has been heard from it for too long, not even that it is busy. */
@@ -332,10 +418,12 @@ public final class HeartbeatTracker {
 
     /** Whether the store lacks so many of its changes that a new owner of its ranges would stand still until it had saved them. */
     public boolean hasStoreBacklog(Term term) {
-        return reportOf(term).stream()
-                .flatMap(report -> report.problems().stream())
-                .anyMatch(problem -> problem.is(StoreProblem.STORE_BACKLOG));
-    }
+        return reportOf(term).filter(HeartbeatTracker::showsStoreBacklog).isPresent();
+}
+
+public static boolean showsStoreBacklog(Report report) {
+return !report.problems().isEmpty() && report.problems().stream().anyMatch(problem -> problem.is(StoreProblem.STORE_BACKLOG));
+}
 
     public boolean hasWrongStore(Term term) {
         return reportOf(term).filter(report -> report.store().wrong()).isPresent();

@@ -34,6 +34,7 @@ final class SickWorkers {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
+private final ReportWatch faulty;
 
     /** A sick worker's disk may then have the last copy, which only it can go on using. */
     private final BooleanSupplier storeLacksRuns;
@@ -55,9 +56,10 @@ final class SickWorkers {
         this.heartbeats = heartbeats;
         this.storeLacksRuns = storeLacksRuns;
         this.fence = fence;
+this.faulty = heartbeats.watch(report -> report.fault().isPresent() || !report.unreachedInputs().isEmpty());
     }
 
-    void tick(List<Member> alive) {
+    void tick() {
         long sinceNanos = context.nanos() - replacedNanos;
         if (sinceNanos > FORGOTTEN_AFTER_NANOS) {
             doublings = 0;
@@ -65,12 +67,13 @@ final class SickWorkers {
         if (doublings > 0 && sinceNanos < patienceNanos() << (doublings - 1)) {
             return;
         }
-        for (Member member : alive) {
+        for (Term term : faulty.terms()) {
+Member member = state.member(term);
             Optional<String> fault = faultOf(member.term());
             if (fault.isPresent()
                     && member.role() == Role.ACTIVE
                     && hasLasted(member.term())
-                    && canBeRelieved(member, alive)
+                    && canBeRelieved(member)
                     && !storeLacksRuns.getAsBoolean()) {
                 doublings = Math.min(doublings + 1, MAX_DOUBLINGS);
                 replacedNanos = context.nanos();
@@ -84,8 +87,7 @@ final class SickWorkers {
         if (!heartbeats.isAnyFit()) {
             return List.of();
         }
-        return state.members().stream()
-                .filter(member -> member.role() == Role.SPARE)
+        return faulty.terms().stream().map(state::member).filter(member -> member.role() == Role.SPARE)
                 .flatMap(member -> faultOf(member.term())
                         .map(why -> WorkerProblem.WORKER_SICK.of(
                                 member.id(), member.id() + " is given no ranges, since " + why))
@@ -94,7 +96,7 @@ final class SickWorkers {
     }
 
     /** Workers that have their own load take on more only if its ranges would otherwise stand still. */
-    private boolean canBeRelieved(Member sick, List<Member> alive) {
+    private boolean canBeRelieved(Member sick) {
         boolean failsToRead = heartbeats.reportOf(sick.term()).stream()
                 .filter(report -> !report.unreachedInputs().isEmpty())
                 .flatMap(report -> report.ranges().stream())
@@ -109,7 +111,7 @@ final class SickWorkers {
                         .flatMap(report -> report.ranges().stream())
                         .flatMap(range -> range.waitsFor().stream())
                         .anyMatch(WAITS_FOR_FILES::contains);
-        return alive.stream()
+        return state.members().stream()
                 .filter(other -> other.role() == Role.SPARE || (isHeldUp && other.role() == Role.ACTIVE))
                 .anyMatch(other -> heartbeats.canTakeRanges(other) && hasLasted(other.term()));
     }

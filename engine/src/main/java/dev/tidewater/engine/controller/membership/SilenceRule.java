@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.membership;
 
+import java.util.Collection;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.port.Network.Knock;
@@ -50,14 +51,12 @@ final class SilenceRule {
         this.grace = new TakeoverGrace(context, heartbeats);
     }
 
-    void tick(List<Member> alive, long now) {
-        grace.tick(now);
-        isAnyFit = heartbeats.isAnyFit();
-        long lively = alive.stream()
-                .map(member -> heartbeats.of(member.term()))
-                .filter(presence -> now - presence.heardNanos < presence.timeoutNanos / 3)
-                .count();
-        if (tickedNanos < now - context.settings().heartbeatInterval().toNanos()) {
+    void tick(long now) {
+grace.tick(now);
+isAnyFit = heartbeats.isAnyFit();
+Collection<HeartbeatTracker.Presence> alive = heartbeats.alive();
+long lively = alive.stream().filter(presence -> !presence.isQuiet(now)).count();
+if (tickedNanos < now - context.settings().heartbeatInterval().toNanos()) {
             awakeNanos = now;
         }
         tickedNanos = now;

@@ -85,7 +85,7 @@ final class SlowWorkers {
         this.heartbeats = heartbeats;
         this.storeIsSound = storeIsSound;
         this.fence = fence;
-        this.brokers = new SlowBrokers(context, () -> checkupsOf(_ -> true).values());
+        this.brokers = new SlowBrokers(context, this::checkups);
         this.comparison = new PeerComparison(brokers);
         this.probation = new Probation(context.failureTimeoutNanos());
         this.silences = new LoneSilences(context.failureTimeoutNanos());
@@ -102,8 +102,9 @@ final class SlowWorkers {
         budget.tick(this::isWell, nowNanos);
         if (nowNanos >= nextLookNanos) {
             nextLookNanos = nowNanos + BETWEEN_LOOKS_NANOS;
-            processors.look(
-                    state.members().stream()
+            // With nobody late there is nobody to compare.
+boolean isAnyLate = checkups().stream().anyMatch(checkup -> checkup.waitMillis() >= lateMillis());
+processors.look(state.members().stream().filter(_ -> isAnyLate)
                             .flatMap(member -> workOf(member).stream())
                             .toList(),
                     lateMillis());
@@ -113,7 +114,7 @@ final class SlowWorkers {
     void onReport(Member member, Report report) {
         report.checkup().ifPresent(checkup -> onCheckup(member, report, checkup));
         HeartbeatTracker.Presence presence = heartbeats.of(member.term());
-        if (presence.beingReplaced) {
+        if (heartbeats.isBeingReplaced(member.term())) {
             followReplacement(member);
         } else if (member.role() == Role.ACTIVE && heartbeats.isAlive(member.term())) {
             processors.ailmentOf(member.term()).ifPresent(ailment -> replaceIfItWouldGain(member, ailment));
@@ -297,7 +298,7 @@ final class SlowWorkers {
                     member.id(),
                     ailment.words());
             takeOut(member, ailment);
-            heartbeats.of(member.term()).beingReplaced = true;
+            heartbeats.setBeingReplaced(member.term(), true);
         }
     }
 
@@ -305,7 +306,7 @@ final class SlowWorkers {
         if (state.isDismissed(member)) {
             fence.accept(member, "it is slow, and its ranges have moved");
         } else if (member.role() == Role.ACTIVE && !hasRelief(member, false)) {
-            heartbeats.of(member.term()).beingReplaced = false;
+            heartbeats.setBeingReplaced(member.term(), false);
             probation.end(member.id());
         }
     }
@@ -375,7 +376,18 @@ final class SlowWorkers {
         return checkups;
     }
 
-    private Optional<Checkup> checkupOf(Member member) {
+    private List<Checkup> checkups() {
+long now = context.nanos();
+List<Checkup> checkups = new ArrayList<>();
+for (HeartbeatTracker.Presence presence : heartbeats.alive()) {
+if (presence.isResponsive(now)) {
+presence.checkup.ifPresent(checkups::add);
+}
+}
+return checkups;
+}
+
+private Optional<Checkup> checkupOf(Member member) {
         return heartbeats.isResponsive(member.term()) ? heartbeats.of(member.term()).checkup : Optional.empty();
     }
 }

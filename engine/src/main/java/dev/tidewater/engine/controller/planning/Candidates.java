@@ -1,5 +1,8 @@
 package dev.tidewater.engine.controller.planning;
 
+import dev.tidewater.engine.controller.membership.ReportWatch;
+import dev.tidewater.engine.controller.log.Memo;
+import java.util.Map;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
@@ -33,11 +36,25 @@ final class Candidates {
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
     private final FrozenCopies copies;
+private final ReportWatch stopping;
+private final ReportWatch withWrongStore;
+private final ReportWatch withStoreBacklog;
+private final Memo<Map<Role, List<Term>>> byRole;
+private final Memo<List<Term>> active;
+private final Memo<List<WorkerInfo>> failed;
+private final Memo<Boolean> hasOrphans;
 
     Candidates(ControlState state, HeartbeatTracker heartbeats) {
         this.state = state;
         this.heartbeats = heartbeats;
         this.copies = new FrozenCopies(state, heartbeats);
+this.stopping = heartbeats.watch(report -> report.stance() == Readiness.STOPPING);
+this.withWrongStore = heartbeats.watch(report -> report.store().wrong());
+this.withStoreBacklog = heartbeats.watch(report -> HeartbeatTracker.showsStoreBacklog(report) && !report.isStoreBacklogEndless());
+this.byRole = heartbeats.whileRosterStands(() -> state.members().stream().collect(Collectors.groupingBy(Member::role, Collectors.mapping(Member::term, Collectors.toList()))));
+this.active = heartbeats.whileRosterStands(() -> termsOf(Role.ACTIVE).filter(heartbeats::isAlive).toList());
+this.failed = heartbeats.whileRosterStands(() -> termsOf(Role.ACTIVE).filter(term -> !heartbeats.isAlive(term)).map(this::infoOf).toList());
+this.hasOrphans = heartbeats.whileRosterStands(() -> state.epochStates().stream().anyMatch(epochState -> epochState.isCurrent() && !heartbeats.canKeepRanges(epochState.owner())));
     }
 
     /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
@@ -55,15 +72,10 @@ final class Candidates {
 
     /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. It cannot for a backlog that only a move would end. */
     boolean hasStoreBacklog() {
-        return active().stream()
-                .anyMatch(term -> heartbeats.hasStoreBacklog(term)
-                        && heartbeats
-                                .reportOf(term)
-                                .filter(Report::isStoreBacklogEndless)
-                                .isEmpty());
-    }
+        return withStoreBacklog.terms().stream().anyMatch(term -> heartbeats.isAlive(term) && state.member(term).role() == Role.ACTIVE);
+}
 
-    /**
+/**
      * These spares and the workers that stay, without as many of the emptiest of those as would be too many.
      *
      * @param keysKept how many keys a worker would keep once the spares had theirs
@@ -99,12 +111,13 @@ final class Candidates {
 
     /** See {@link Locations#choose}. */
     List<Term> choose(List<List<Term>> tiers, int wanted) {
-        List<WorkerInfo> failed = withRole(Role.ACTIVE)
-                .filter(member -> !heartbeats.isAlive(member.term()))
-                .map(member -> member.admission().info())
-                .toList();
+        
         return Locations.choose(
-                tiers, wanted, term -> state.member(term).admission().info(), failed);
+                tiers, wanted, this::infoOf, failed.get());
+}
+
+private WorkerInfo infoOf(Term term) {
+return state.member(term).admission().info();
     }
 
     /** Those of a role other than active that could be given ranges. One that is not fit is among them only if nobody is. */
@@ -156,10 +169,7 @@ final class Candidates {
     }
 
     List<Term> active() {
-        return withRole(Role.ACTIVE)
-                .map(Member::term)
-                .filter(heartbeats::isAlive)
-                .toList();
+        return active.get();
     }
 
     /**
@@ -167,6 +177,9 @@ final class Candidates {
      * ranges rather than give it more, unless none is better off.
      */
     List<Term> staying() {
+if (stopping.terms().isEmpty() && withWrongStore.terms().isEmpty() && !heartbeats.isAnyBeingReplaced()) {
+return active();
+}
         List<Term> willing = active().stream()
                 .filter(term -> heartbeats.stanceOf(term) != Readiness.STOPPING)
                 .toList();
@@ -206,9 +219,7 @@ final class Candidates {
 
     /** In any role. */
     Set<Term> stopping() {
-        return state.members().stream()
-                .map(Member::term)
-                .filter(term -> heartbeats.stanceOf(term) == Readiness.STOPPING && heartbeats.isAlive(term))
+        return stopping.terms().stream().filter(heartbeats::isAlive)
                 .collect(Collectors.toSet());
     }
 
@@ -233,9 +244,7 @@ final class Candidates {
     }
 
     boolean hasOrphans() {
-        return state.epochStates().stream()
-                .anyMatch(epochState -> epochState.isCurrent() && !heartbeats.canKeepRanges(epochState.owner()));
-    }
+        return hasOrphans.get(); }
 
     int wanted() {
         return state.plan().wantedWorkers();
@@ -251,6 +260,10 @@ final class Candidates {
     }
 
     private Stream<Member> withRole(Role role) {
-        return state.members().stream().filter(member -> member.role() == role);
-    }
+        return termsOf(role).map(state::member);
+}
+
+private Stream<Term> termsOf(Role role) {
+return byRole.get().getOrDefault(role, List.of()).stream();
+}
 }

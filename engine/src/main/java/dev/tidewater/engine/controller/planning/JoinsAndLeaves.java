@@ -81,10 +81,10 @@ final class JoinsAndLeaves {
         letGo(stopping, Role.SPARE, "it is stopping");
         List<Term> staying = candidates.staying();
         boolean allStopping = stops.isComplete(Set.copyOf(having(stopping, Role.ACTIVE)), false, context.nanos());
-        List<Term> warm = candidates.idle(Role.SPARE, Readiness.WARM);
-        boolean moreComing = !candidates.idle(Role.SPARE, Readiness.WARMING).isEmpty();
         boolean vacancies = staying.size() < room();
-        boolean allJoined = joins.isComplete(vacancies ? Set.copyOf(warm) : Set.of(), moreComing, context.nanos());
+List<Term> warm = vacancies ? candidates.idle(Role.SPARE, Readiness.WARM) : List.of();
+boolean moreComing = vacancies && !candidates.idle(Role.SPARE, Readiness.WARMING).isEmpty();
+        boolean allJoined = joins.isComplete(Set.copyOf(warm), moreComing, context.nanos());
         toldToQuitNanos.keySet().retainAll(stopping);
         if (!stopping.isEmpty() && staying.isEmpty() && anyone(1).isEmpty()) {
             if (candidates.hasHeardFromAll()

@@ -43,7 +43,8 @@ final class Restarts {
     /** The workers' ids by their terms, which the control log forgets when a term ends. */
     private final Map<Term, String> ids = new HashMap<>();
 
-    private long heldAfterPlan = -1;
+    private long idsNotedAt = -1;
+private long heldAfterPlan = -1;
     private long heldUntilNanos;
 
     Restarts(
@@ -133,6 +134,10 @@ final class Restarts {
     }
 
     private void noteIds() {
+if (idsNotedAt == state.rosterChanges()) {
+return;
+}
+idsNotedAt = state.rosterChanges();
         state.members().forEach(member -> ids.put(member.term(), member.id()));
         if (ids.size() > state.members().size() && !candidates.hasOrphans()) {
             ids.keySet().retainAll(state.members().stream().map(Member::term).collect(Collectors.toSet()));

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.remedies;
 
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -58,6 +59,7 @@ public final class GrowthFollower {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
+private final ReportWatch withSightings;
     private final Planning planning;
     private final GrowthCompletion completion;
     private final GrowthCuts cuts;
@@ -68,6 +70,7 @@ public final class GrowthFollower {
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
+this.withSightings = heartbeats.watchRanges(range -> !range.sightings().isEmpty());
         this.planning = planning;
         this.completion = new GrowthCompletion(context, heartbeats);
         this.cuts = new GrowthCuts(context);
@@ -353,10 +356,7 @@ public final class GrowthFollower {
     /** Those of numbers that the job does not read by yet. */
     private Map<Integer, List<GrowthSighting>> sightingsByStage() {
         Map<Integer, List<GrowthSighting>> found = new TreeMap<>();
-        for (Member member : state.members()) {
-            for (RangeStatus range :
-                    heartbeats.reportOf(member.term()).map(Report::ranges).orElse(List.of())) {
-                for (GrowthSighting sighting : range.sightings()) {
+        for (Report report : withSightings.reports()) { for (RangeStatus range : report.ranges()) { for (GrowthSighting sighting : range.sightings()) {
                     int stage = state.layout().stageOf(range.range().partition());
                     if (sighting.partitions() > inputOf(stage).topicPartitions() && state.isCurrent(range.epoch())) {
                         found.computeIfAbsent(stage, _ -> new ArrayList<>()).add(sighting);

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.remedies;
 
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -38,12 +39,14 @@ final class InputResets {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
+private final ReportWatch truncated;
     private final Planning planning;
 
     InputResets(LeaderContext context, HeartbeatTracker heartbeats, Planning planning) {
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
+this.truncated = heartbeats.watchRanges(range -> range.bySource().stream().anyMatch(source -> source.reading() == RangeStatus.Reading.TRUNCATED));
         this.planning = planning;
     }
 
@@ -64,11 +67,7 @@ final class InputResets {
     /** The partitions, as the job numbers them, that some owner finds truncated. */
     Set<Integer> reportedTruncated() {
         Set<Integer> partitions = new TreeSet<>();
-        for (Member member : state.members()) {
-            for (RangeStatus range :
-                    heartbeats.reportOf(member.term()).map(Report::ranges).orElse(List.of())) {
-                for (SourceStatus source : range.bySource()) {
-                    if (source.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
+        for (Report report : truncated.reports()) { for (RangeStatus range : report.ranges()) { for (SourceStatus source : range.bySource()) { if (source.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
                         partitions.add(source.partition());
                     }
                 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.remedies;
 
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.LoggedTails;
@@ -40,6 +41,7 @@ final class OutputResumer {
 
     private final LeaderContext context;
     private final HeartbeatTracker heartbeats;
+private final ReportWatch doubting;
     private final ClosingTerms closingTerms;
     private final JournalReplacer journalReplacer;
 
@@ -51,6 +53,7 @@ final class OutputResumer {
         this.journalReplacer = journalReplacer;
         this.context = context;
         this.heartbeats = heartbeats;
+this.doubting = heartbeats.watch(report -> !report.outputDoubts().isEmpty());
         this.closingTerms = closingTerms;
     }
 
@@ -97,7 +100,7 @@ final class OutputResumer {
     }
 
     List<Blocked> findAll() {
-        Stream<Blocked> open = context.state().members().stream()
+        Stream<Blocked> open = Stream.concat(doubting.terms().stream(), closingTerms.open().stream()).distinct().sorted().map(context.state()::member)
                 .flatMap(member -> doubtsOf(member).stream().map(doubt -> new Blocked(member.admission(), doubt)));
         Stream<Blocked> ended = context.state().outputs().unfinished().stream()
                 .flatMap(left -> closingTerms.doubtsOf(left.term(), left.resumptions()).stream()

@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 
 /** What one listing says of the roots that have a {@link WayBack}. Each is judged alone, so that one lost run holds up no other range. */
 record Sightings(Map<Epoch, Checkpoint> seen, Set<Epoch> strayed) {
-    /** @param isShared false if the leader may be alone with a copy of the store, where it proves nothing to find a run */
-    static Sightings of(List<Checkpoint> roots, Predicate<SstFile> isListed, boolean isShared) {
+    
+    static Sightings of(List<Checkpoint> roots, Predicate<SstFile> isListed) {
         Sightings sightings = new Sightings(new HashMap<>(), new HashSet<>());
         for (Checkpoint root : roots) {
             if (root.wayBack().isEmpty()) {
@@ -27,16 +27,21 @@ record Sightings(Map<Epoch, Checkpoint> seen, Set<Epoch> strayed) {
             boolean hasNewer = WayBack.stateOf(root.layers()).stream()
                     .map(SstView::run)
                     .allMatch(run -> earlier.contains(run) || isListed.test(run));
-            if (hasNewer && isShared) {
+            if (hasNewer) {
                 sightings.seen.put(root.epoch(), root);
-            } else if (!hasNewer && earlier.stream().allMatch(isListed)) {
+            } else if (earlier.stream().allMatch(isListed)) {
                 sightings.strayed.add(root.epoch());
             }
         }
         return sightings;
     }
 
-    List<Checkpoint> seenOf(List<Epoch> epochs) {
+    /** It proves nothing to find a run there. */
+Sightings inAStoreThatMayBeACopy() {
+return new Sightings(Map.of(), strayed);
+}
+
+List<Checkpoint> seenOf(List<Epoch> epochs) {
         return epochs.stream().filter(seen::containsKey).map(seen::get).toList();
     }
 

@@ -53,7 +53,14 @@ public final class StoreAudit {
     /** @param inStore the run's length there, if it has only been cut short */
     private record Loss(SstFile run, Range range, Optional<Long> inStore) {}
 
-    private final LeaderContext context;
+    /**
+ * A listing, compared with the roots. There may be a hundred thousand runs, so that is done off the engine's thread.
+ *
+ * @param others the objects that no root names
+ */
+private record Comparison(SortedMap<String, Long> others, List<Loss> ofRoots, List<Loss> ofParts, Sightings sightings) {}
+
+private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
     private final StoreGuard guard;
@@ -91,7 +98,7 @@ public final class StoreAudit {
     /**
      * @param job its roots as they were before the listing began, so that all their runs must be in it
      * @param parts the same for the savepoint that is being copied, if one is
-     * @param then is given the names of the job's objects, if the listing is clean
+     * @param then is given the names of the job's objects that these roots do not name, if the listing is clean
      */
     public void run(Roots job, List<Checkpoint> parts, Consumer<Optional<Set<String>>> then) {
         List<Checkpoint> roots = job.known();
@@ -108,27 +115,29 @@ public final class StoreAudit {
                         .anyMatch(layer -> origin.owns(layer.run())));
         Optional<ControlCopies.Stored> copy = copies.stored();
         ObjectStore store = context.ports().store();
-        Tasks.Task<SortedMap<String, Long>> listing = () -> {
+        Predicate<SstFile> listed = run -> run.name().startsWith(prefix) || borrowed.filter(id -> id.owns(run)).isPresent();
+Tasks.Task<Comparison> listing = () -> {
             SortedMap<String, Long> objects = new TreeMap<>(store.sizes(prefix));
             if (borrowed.isPresent()) {
                 objects.putAll(new Catalog(store).objectsOf(borrowed.get()));
             }
-            return objects;
-        };
+            List<Loss> ofRoots = lossesOf(needed, objects, listed);
+List<Loss> ofParts = lossesOf(parts, objects, listed);
+Sightings sightings = Sightings.of(roots, run -> !listed.test(run) || isIn(objects, run));
+needed.forEach(root -> root.layers().forEach(layer -> objects.remove(layer.run().name())));
+return new Comparison(objects, ofRoots, ofParts, sightings);
+};
         context.ports().tasks().submit(Tasks.Kind.UPKEEP, listing, result -> {
             listingFailure =
                     result instanceof Result.Failed<?> failed ? Optional.of(failed.detail()) : Optional.empty();
-            if (!(result instanceof Result.Ok<SortedMap<String, Long>>(SortedMap<String, Long> objects))
-                    || marker.filter(it -> it.isMetBy(objects.keySet())).isEmpty()) {
+            if (!(result instanceof Result.Ok<Comparison>(Comparison comparison)) || marker.filter(it -> it.isMetBy(comparison.others().keySet())).isEmpty()) {
                 then.accept(Optional.empty());
                 return;
             }
-            copies.audit(copy, objects);
-            Predicate<SstFile> listed = run -> run.name().startsWith(prefix)
-                    || borrowed.filter(id -> id.owns(run)).isPresent();
-            List<Loss> found = lossesOf(needed, objects, listed);
-            List<Loss> ofParts = lossesOf(parts, objects, listed);
-            if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
+            SortedMap<String, Long> objects = comparison.others();
+copies.audit(copy, objects);
+List<Loss> found = comparison.ofRoots();
+if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
                     .isPresent()) {
                 audience.forEach(member -> context.exchange()
                         .send(
@@ -137,7 +146,7 @@ public final class StoreAudit {
             }
             borrowed.ifPresent(id -> renewClaim(id, marker.orElseThrow().generation(), objects.keySet()));
             boolean shared = guard.isShared();
-            Sightings sightings = Sightings.of(roots, run -> !listed.test(run) || isIn(objects, run), shared);
+            Sightings sightings = shared ? comparison.sightings() : comparison.sightings().inAStoreThatMayBeACopy();
             // A deposed leader's roots are old. It would miss real losses, and take what its successor has collected
             // for lost.
             context.decisions().whenConfirmed(() -> {
@@ -147,7 +156,7 @@ public final class StoreAudit {
                     ScrubStatus scrub = scrubStatus();
                     audience.forEach(member -> tell(member, found, scrub, sightings));
                 }
-                reportSavepointLosses(ofParts);
+                reportSavepointLosses(comparison.ofParts());
             });
             if (!found.isEmpty()) {
                 then.accept(Optional.empty());
