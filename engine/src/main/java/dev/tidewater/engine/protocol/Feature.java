@@ -179,7 +179,10 @@ public enum Feature {
     /** The control log says in which journals each adopted epoch may have spans, so that one which is silent holds back no others. */
     INHERITED_JOURNALS(3),
 
-    /** An earlier owner tells later ones itself when its pending outputs are published. */
+    /** A restatement has its outputs' ends in a packed form. An older controller would find none, and look for no lost commit. */
+PACKED_ENDS(3),
+
+/** An earlier owner tells later ones itself when its pending outputs are published. */
     DIRECT_WORD_TO_HEIRS(2),
 
     /**

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import java.util.function.IntPredicate;
 import static java.util.stream.Collectors.joining;
 
 import dev.tidewater.engine.port.Partition;
@@ -76,7 +77,15 @@ public record PartitionSet(
         return isAll;
     }
 
-    public PartitionSet intersect(PartitionSet other) {
+    public IntPredicate indexesIn(String topicName) {
+return topics.stream().filter(topic -> topic.name().equals(topicName)).<IntPredicate>map(topic -> topic::has).findFirst().orElse(_ -> isAll);
+}
+
+public boolean covers(PartitionSet other) {
+return union(other).equals(this);
+}
+
+public PartitionSet intersect(PartitionSet other) {
         return isAll ? other : of(listed().filter(other::contains));
     }
 

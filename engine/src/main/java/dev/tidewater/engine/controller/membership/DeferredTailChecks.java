@@ -66,8 +66,7 @@ final class DeferredTailChecks {
 
     /** All commits must have been read. */
     void require(PartitionSet partitions) {
-        ends.all().stream()
-                .filter(end -> partitions.contains(end.partition()))
+        ends.within(partitions)
                 .forEach(end -> checks.putIfAbsent(end.partition(), new Check(end)));
     }
 

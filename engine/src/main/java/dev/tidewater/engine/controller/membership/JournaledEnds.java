@@ -1,5 +1,8 @@
 package dev.tidewater.engine.controller.membership;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.journal.output.SequenceEnd;
 import dev.tidewater.engine.port.Partition;
@@ -15,48 +18,41 @@ import java.util.Map;
 final class JournaledEnds {
     private final long producerId;
     private final List<JobTopology.Topic> outputs;
-    private final Map<Partition, SequenceEnd> ends = new LinkedHashMap<>();
-    private boolean isRestated;
+    private final Map<Partition, SequenceEnd> sinceRestated = new LinkedHashMap<>();
+private Optional<List<JournalRecord.OutputEnds>> restated = Optional.empty();
 
-    JournaledEnds(long producerId, List<JobTopology.Topic> outputs) {
-        this.producerId = producerId;
-        this.outputs = outputs;
-    }
+JournaledEnds(long producerId, List<JobTopology.Topic> outputs) {
+this.producerId = producerId;
+this.outputs = outputs;
+}
 
-    /** Takes each commit that counted, from one that restates on. */
-    void onCommit(JournalRecord.Commit commit) {
-        if (commit.restatement().isPresent()) {
-            isRestated = true;
-            ends.clear();
-        }
-        for (JournalRecord.OutputBatch batch : commit.outputs()) {
-            if (!isRestated || ends.containsKey(batch.partition())) {
-                put(batch.partition(), batch.endSequence(), batch.floor());
-            }
-        }
-        for (JournalRecord.OutputEnds topic : commit.outputEnds()) {
-            for (int index = 0; index < topic.sequences().size(); index++) {
-                put(
-                        new Partition(topic.topic(), index),
-                        topic.sequences().get(index),
-                        topic.floors().get(index));
-            }
-        }
-    }
+/** Takes each commit that counted, from one that restates on. */
+void onCommit(JournalRecord.Commit commit) {
+if (commit.restatement().isPresent()) {
+restated = Optional.of(commit.outputEnds());
+sinceRestated.clear();
+} else {
+commit.outputs().forEach(batch -> sinceRestated.put(batch.partition(), new SequenceEnd(batch.partition(), producerId, batch.endSequence(), batch.floor())));
+}
+}
 
-    Collection<SequenceEnd> all() {
-        if (!isRestated) {
-            for (JobTopology.Topic topic : outputs) {
-                for (int index = 0; index < topic.partitions(); index++) {
-                    Partition partition = new Partition(topic.name(), index);
-                    ends.putIfAbsent(partition, new SequenceEnd(partition, producerId, 0, Position.BEGINNING));
-                }
-            }
-        }
-        return Collections.unmodifiableCollection(ends.values());
-    }
+/** Those that it has an end for. */
+PartitionSet partitions() {
+return topics().stream().map(topic -> PartitionSet.ofWhole(topic.topic(), topic.partitions())).reduce(PartitionSet.NONE, PartitionSet::union);
+}
 
-    private void put(Partition partition, long sequence, Position floor) {
-        ends.put(partition, new SequenceEnd(partition, producerId, sequence, floor));
-    }
+List<SequenceEnd> within(PartitionSet scope) {
+List<SequenceEnd> ends = new ArrayList<>();
+for (JournalRecord.OutputEnds topic : topics()) {
+topic.visit(scope.indexesIn(topic.topic()), (index, sequence, floor) -> {
+Partition partition = new Partition(topic.topic(), index);
+ends.add(sinceRestated.getOrDefault(partition, new SequenceEnd(partition, producerId, sequence, floor)));
+});
+}
+return ends;
+}
+
+private List<JournalRecord.OutputEnds> topics() {
+return restated.orElseGet(() -> outputs.stream().map(topic -> JournalRecord.OutputEnds.packed(topic.name(), topic.partitions(), _ -> 0, _ -> Position.BEGINNING)).toList());
+}
 }

@@ -1,5 +1,7 @@
 package dev.tidewater.engine.worker.commit;
 
+import java.util.function.IntToLongFunction;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
@@ -271,19 +273,21 @@ public final class CommitDraft {
 
     /** Where the outputs of all sealed commits end. */
     List<JournalRecord.OutputEnds> outputEnds() {
-        return written.stream()
-                .map(known -> new JournalRecord.OutputEnds(
-                        known.name(),
-                        Arrays.stream(topic(known.name()).buffers())
-                                .map(buffer -> buffer == null ? 0 : buffer.nextSequence())
-                                .toList(),
-                        IntStream.range(0, known.partitions())
-                                .mapToObj(known::floorOf)
-                                .toList()))
-                .toList();
-    }
+        return written.stream().map(this::endsOf).toList();
+}
 
-    /** Whether no upsert in the output's topic can pass a record of the same key, this one included. */
+private JournalRecord.OutputEnds endsOf(OutputTopic known) {
+@Nullable OutputBuffer[] buffers = topic(known.name()).buffers();
+IntToLongFunction sequences = index -> {
+OutputBuffer buffer = buffers[index];
+return buffer == null ? 0 : buffer.nextSequence();
+};
+return features.has(Feature.PACKED_ENDS)
+? JournalRecord.OutputEnds.packed(known.name(), known.partitions(), sequences, known::floorOf)
+: JournalRecord.OutputEnds.listed(known.name(), known.partitions(), sequences, known::floorOf);
+}
+
+/** Whether no upsert in the output's topic can pass a record of the same key, this one included. */
     private boolean keysAreOwn(int output, byte[] key, byte[] eventKey) {
         int topic = topicOfOutput.get(output).id();
         if (Arrays.equals(key, eventKey)) {
