@@ -1,7 +1,5 @@
 package dev.tidewater.engine.controller;
 
-import java.util.LinkedHashSet;
-import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
@@ -35,14 +33,15 @@ import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
+import dev.tidewater.engine.storage.sst.SstView;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -157,11 +156,11 @@ final class GarbageCollector {
     }
 
     /** With those of its way back. */
-private static Stream<SstView> layersOf(Checkpoint root) {
-return Stream.concat(root.layers().stream(), root.wayBack().stream().flatMap(way -> way.replaced().stream()));
-}
+    private static Stream<SstView> layersOf(Checkpoint root) {
+        return Stream.concat(root.layers().stream(), root.wayBack().stream().flatMap(way -> way.replaced().stream()));
+    }
 
-private List<Checkpoint> savepointParts() {
+    private List<Checkpoint> savepointParts() {
         return state.savingUnderWay().map(LoggedSavepoint::parts).orElse(List.of());
     }
 
@@ -180,9 +179,9 @@ private List<Checkpoint> savepointParts() {
             keepFrom[term.admission().journal()] = term.from().seekOffset();
         }
         roots.forEach(root -> {
-spare(root.spans(), keepFrom);
-root.wayBack().ifPresent(way -> spare(way.spans(), keepFrom));
-});
+            spare(root.spans(), keepFrom);
+            root.wayBack().ifPresent(way -> spare(way.spans(), keepFrom));
+        });
         unheard.forEach(epoch -> epoch.journalsAmong(keepFrom.length).forEach(journal -> keepFrom[journal] = 0));
         List<Partition> journals =
                 IntStream.range(0, keepFrom.length).mapToObj(context::journal).toList();
@@ -253,11 +252,22 @@ root.wayBack().ifPresent(way -> spare(way.spans(), keepFrom));
         if (deleting == 0) {
             if (!savepoints.isCutting()) {
                 Roots latest = Roots.of(state, heartbeats);
-                // The listing lacks the audited runs. What replaced one meanwhile has not been seen in the store, so both stay for now.
-                List<Checkpoint> roots = Stream.concat(withFallbacks(readersOf(latest)).stream(), Preloads.asRoots(state.layout()).stream()).toList();
-                deleteUnnamed(listing.stream().filter(runPartitions.beyondTheUnheard(audited).and(runPartitions.beyondTheUnheard(latest)))
-.filter(name -> SstName.parse(name).filter(this::isSettled).isPresent()).toList(), roots);
-delete(ControlCopies.outdatedAmong(listing).toList());
+                // The listing lacks the audited runs. What replaced one meanwhile has not been seen in the store, so
+                // both stay for now.
+                List<Checkpoint> roots = Stream.concat(
+                                withFallbacks(readersOf(latest)).stream(), Preloads.asRoots(state.layout()).stream())
+                        .toList();
+                deleteUnnamed(
+                        listing.stream()
+                                .filter(runPartitions
+                                        .beyondTheUnheard(audited)
+                                        .and(runPartitions.beyondTheUnheard(latest)))
+                                .filter(name -> SstName.parse(name)
+                                        .filter(this::isSettled)
+                                        .isPresent())
+                                .toList(),
+                        roots);
+                delete(ControlCopies.outdatedAmong(listing).toList());
             }
             replaceScatterNotes(listing);
             delete(lateFiler.garbageAmong(listing));
@@ -265,25 +275,27 @@ delete(ControlCopies.outdatedAmong(listing).toList());
     }
 
     /** @param settled as of the same moment as the roots, which are searched off this thread */
-private void deleteUnnamed(List<String> settled, List<Checkpoint> roots) {
-if (settled.isEmpty()) {
-return;
-}
-Tasks.Task<List<String>> search = () -> {
-Set<String> garbage = new LinkedHashSet<>(settled);
-roots.stream().flatMap(GarbageCollector::layersOf).forEach(layer -> garbage.remove(layer.run().name()));
-return List.copyOf(garbage);
-};
-deleting++;
-ports.tasks().submit(Tasks.Kind.LOCAL_WORK, search, result -> {
-deleting--;
-if (result instanceof Result.Ok<List<String>>(List<String> garbage)) {
-delete(garbage);
-}
-});
-}
+    private void deleteUnnamed(List<String> settled, List<Checkpoint> roots) {
+        if (settled.isEmpty()) {
+            return;
+        }
+        Tasks.Task<List<String>> search = () -> {
+            Set<String> garbage = new LinkedHashSet<>(settled);
+            roots.stream()
+                    .flatMap(GarbageCollector::layersOf)
+                    .forEach(layer -> garbage.remove(layer.run().name()));
+            return List.copyOf(garbage);
+        };
+        deleting++;
+        ports.tasks().submit(Tasks.Kind.LOCAL_WORK, search, result -> {
+            deleting--;
+            if (result instanceof Result.Ok<List<String>>(List<String> garbage)) {
+                delete(garbage);
+            }
+        });
+    }
 
-/** Each is deleted only once the control log has confirmed that it says the same. */
+    /** Each is deleted only once the control log has confirmed that it says the same. */
     private void replaceScatterNotes(Set<String> listing) {
         String instance = state.layout().instance();
         List<String> notes = ScatterNotes.among(listing, instance);

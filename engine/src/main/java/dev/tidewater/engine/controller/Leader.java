@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller;
 
-import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.graph.GraphDrainer;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.StandbyHeartbeats;
 import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.Assignments;
@@ -107,7 +107,7 @@ final class Leader implements RpcEndpoint.Handler {
     private final GraphDrainer drainer;
     private final FeatureLevelRaiser levels;
     private final Memo<List<EpochState>> unsettled;
-private final Parts parts = new Parts();
+    private final Parts parts = new Parts();
 
     private Leader(
             LeaderContext unguarded,
@@ -166,8 +166,12 @@ private final Parts parts = new Parts();
         this.drainer = new GraphDrainer(context, heartbeats, admissions.lobby());
         this.overview = new StatusBuilder(
                 context, heartbeats, admissions, closingTerms, stuck, planning, parts::problems, levels::status);
-        this.unsettled = new Memo<>(state::rosterChanges, () -> state.epochStates().stream().filter(epochState -> epochState.isClosed() || state.hasEnded(epochState.owner())).toList());
-this.replies = new DurableReplies(context, overview);
+        this.unsettled = new Memo<>(
+                state::rosterChanges,
+                () -> state.epochStates().stream()
+                        .filter(epochState -> epochState.isClosed() || state.hasEnded(epochState.owner()))
+                        .toList());
+        this.replies = new DurableReplies(context, overview);
 
         // A problem that explains others is listed before them.
         parts.reporting(levels::problems);
@@ -252,6 +256,8 @@ this.replies = new DurableReplies(context, overview);
                 admissions.consider(join).ifPresent(assignments::resend);
             }
             case Message.Heartbeat heartbeat -> onHeartbeat(heartbeat);
+            case Message.Pulse pulse ->
+                memberOf(pulse.term(), pulse.nonce()).ifPresent(member -> onPulse(member, pulse));
             case Message.GraphOffer offer -> drainer.onOffer(offer);
             case Message.Stuck report -> stuck.onReport(report);
             case Message.Busy(Term term, long nonce) -> memberOf(term, nonce).ifPresent(heartbeats::onBusy);
@@ -318,19 +324,32 @@ this.replies = new DurableReplies(context, overview);
         if (member.isEmpty()) {
             // A term that this leader has never heard of is an earlier job's or a later leader's.
             evict(heartbeat.address(), heartbeat.nonce());
-        } else if (state.isOfFormerGraph(term) && namesDroppedRanges(heartbeat.report())) {
+        } else {
+            onReport(member.get(), heartbeat);
+        }
+    }
+
+    private void onPulse(Member member, Message.Pulse pulse) {
+        heartbeats.acceptPulse(member, pulse).ifPresent(latest -> {
+            assignments.acknowledge(member, pulse.version());
+            detector.onHeartbeat(member, latest, pulse.checkup());
+        });
+    }
+
+    private void onReport(Member member, Message.Heartbeat heartbeat) {
+        Report report = heartbeat.report();
+        Term term = member.term();
+        if (state.isOfFormerGraph(term) && namesDroppedRanges(report)) {
             assignments.resend(term);
         } else if (heartbeat.version() <= state.version()
-                && !isOfALaterLeader(heartbeat.report())
-                && heartbeats.accept(member.get(), heartbeat)) {
-            Report report = heartbeat.report();
+                && !isOfALaterLeader(report)
+                && heartbeats.accept(member, heartbeat)) {
             for (Checkpoint checkpoint : report.restatement().checkpoints()) {
                 if (state.findEpochState(checkpoint.epoch())
                         .filter(epochState -> !epochState.standsAlone())
                         .isPresent()) {
                     Fallbacks.handOn(context, checkpoint);
-                    decisions.decide(
-                            new ControlEvent.Adopted(checkpoint.epoch(), journalsOf(member.get(), checkpoint)));
+                    decisions.decide(new ControlEvent.Adopted(checkpoint.epoch(), journalsOf(member, checkpoint)));
                 }
             }
             Fallbacks.log(context, report);
@@ -345,8 +364,8 @@ this.replies = new DurableReplies(context, overview);
             remedies.onReport(report);
             floors.onReport(term, report.settledFloors());
             report.vitals().ifPresent(vitals -> overview.onVitals(term, vitals));
-            assignments.acknowledge(member.get(), heartbeat.version());
-            detector.onReport(member.get(), report);
+            assignments.acknowledge(member, heartbeat.version());
+            detector.onHeartbeat(member, report, report.checkup());
         }
     }
 

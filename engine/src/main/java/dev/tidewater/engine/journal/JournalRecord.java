@@ -1,9 +1,5 @@
 package dev.tidewater.engine.journal;
 
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.LateCopy;
@@ -24,6 +20,10 @@ import dev.tidewater.engine.wire.WireFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One record of a journal partition. Terms reuse partitions, and zombies write late, so each names its term. */
@@ -101,39 +101,50 @@ public sealed interface JournalRecord {
     }
 
     /**
- * For each partition of a topic, the next sequence that the term will use, and a floor for it.
- *
- * @param packed in place of the two lists
- */
+     * For each partition of a topic, the next sequence that the term will use, and a floor for it.
+     *
+     * @param packed in place of the two lists
+     */
     record OutputEnds(
             @Field(1) String topic,
             @Field(2) List<Long> sequences,
             @Field(3) List<Position> floors,
-@Field(1040) Optional<byte[]> packed) {
+            @Field(1040) Optional<byte[]> packed) {
 
-/** Is shown one partition. */
-public interface Visitor {
-void onEnd(int partition, long sequence, Position floor);
-}
+        /** Is shown one partition. */
+        public interface Visitor {
+            void onEnd(int partition, long sequence, Position floor);
+        }
 
-public static OutputEnds listed(String topic, int partitions, IntToLongFunction sequences, IntFunction<Position> floors) {
-return new OutputEnds(topic, IntStream.range(0, partitions).mapToObj(sequences::applyAsLong).toList(), IntStream.range(0, partitions).mapToObj(floors).toList(), Optional.empty());
-}
+        public static OutputEnds listed(
+                String topic, int partitions, IntToLongFunction sequences, IntFunction<Position> floors) {
+            return new OutputEnds(
+                    topic,
+                    IntStream.range(0, partitions)
+                            .mapToObj(sequences::applyAsLong)
+                            .toList(),
+                    IntStream.range(0, partitions).mapToObj(floors).toList(),
+                    Optional.empty());
+        }
 
-/** Only for a job that has the feature. */
-public static OutputEnds packed(String topic, int partitions, IntToLongFunction sequences, IntFunction<Position> floors) {
-return new OutputEnds(topic, List.of(), List.of(), Optional.of(PackedEnds.pack(partitions, sequences, floors)));
-}
+        /** Only for a job that has the feature. */
+        public static OutputEnds packed(
+                String topic, int partitions, IntToLongFunction sequences, IntFunction<Position> floors) {
+            return new OutputEnds(
+                    topic, List.of(), List.of(), Optional.of(PackedEnds.pack(partitions, sequences, floors)));
+        }
 
-public int partitions() {
-return packed.map(PackedEnds::partitionsIn).orElse(sequences.size());
-}
+        public int partitions() {
+            return packed.map(PackedEnds::partitionsIn).orElse(sequences.size());
+        }
 
-public void visit(IntPredicate isWanted, Visitor visitor) {
-packed.ifPresent(bytes -> PackedEnds.unpack(bytes, isWanted, visitor));
-IntStream.range(0, sequences.size()).filter(isWanted).forEach(index -> visitor.onEnd(index, sequences.get(index), floors.get(index)));
-}
-}
+        public void visit(IntPredicate isWanted, Visitor visitor) {
+            packed.ifPresent(bytes -> PackedEnds.unpack(bytes, isWanted, visitor));
+            IntStream.range(0, sequences.size())
+                    .filter(isWanted)
+                    .forEach(index -> visitor.onEnd(index, sequences.get(index), floors.get(index)));
+        }
+    }
 
     /** Voids all later records of a term. */
     @Case(2)

@@ -42,7 +42,8 @@ final class PackedEnds {
                 out.writeVarLong(floor.leaderEpoch());
             }
             if ((flags & NEW_TOPIC_ID) != 0) {
-                out.writeVarLong(floor.topicId().high()).writeVarLong(floor.topicId().low());
+                out.writeVarLong(floor.topicId().high())
+                        .writeVarLong(floor.topicId().low());
             }
             before = floor;
         }

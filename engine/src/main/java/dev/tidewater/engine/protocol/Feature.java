@@ -180,9 +180,12 @@ public enum Feature {
     INHERITED_JOURNALS(3),
 
     /** A restatement has its outputs' ends in a packed form. An older controller would find none, and look for no lost commit. */
-PACKED_ENDS(3),
+    PACKED_ENDS(3),
 
-/** An earlier owner tells later ones itself when its pending outputs are published. */
+    /** In a large fleet, most heartbeats give way to pulses, which an older controller would drop. */
+    PULSES(3),
+
+    /** An earlier owner tells later ones itself when its pending outputs are published. */
     DIRECT_WORD_TO_HEIRS(2),
 
     /**

@@ -191,6 +191,21 @@ public sealed interface Message {
             implements Notice {}
 
     /**
+     * Worker to controller, in place of a heartbeat: it lives, and has no news.
+     *
+     * @param reportSerial that of its last {@link Heartbeat}
+     */
+    @Case(1040)
+    record Pulse(
+            @Field(1) Term term,
+            @Field(2) long nonce,
+            @Field(3) long serial,
+            @Field(4) long version,
+            @Field(5) long reportSerial,
+            @Field(6) Optional<Checkup> checkup)
+            implements Notice {}
+
+    /**
      * Worker to every controller, from another thread, while its engine's thread does not come back.
      *
      * @param site empty unless it is in one call of the job's code
@@ -271,13 +286,19 @@ public sealed interface Message {
      * Controller to worker: its assignment is up to date.
      *
      * @param idleUntilWatermark the lowest {@link Report#idleUntilWatermark}, if every worker has one
+     * @param pulsesPerReport how many heartbeats in a row may give way to a {@link Pulse}
      */
     @Case(8)
     record Unchanged(
             @Field(1) Address controller,
             @Field(115) List<HeldRecord> heldRecords,
-            @Field(340) Optional<Long> idleUntilWatermark)
-            implements Notice {}
+            @Field(340) Optional<Long> idleUntilWatermark,
+            @Field(value = 1040, optional = true) int pulsesPerReport)
+            implements Notice {
+        public Unchanged withPulsesPerReport(int pulses) {
+            return new Unchanged(controller, heldRecords, idleUntilWatermark, pulses);
+        }
+    }
 
     /**
      * Controller to every controller, while its code is a later graph than the job's.

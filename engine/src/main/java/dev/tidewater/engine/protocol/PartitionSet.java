@@ -1,6 +1,5 @@
 package dev.tidewater.engine.protocol;
 
-import java.util.function.IntPredicate;
 import static java.util.stream.Collectors.joining;
 
 import dev.tidewater.engine.port.Partition;
@@ -10,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -78,14 +78,18 @@ public record PartitionSet(
     }
 
     public IntPredicate indexesIn(String topicName) {
-return topics.stream().filter(topic -> topic.name().equals(topicName)).<IntPredicate>map(topic -> topic::has).findFirst().orElse(_ -> isAll);
-}
+        return topics.stream()
+                .filter(topic -> topic.name().equals(topicName))
+                .<IntPredicate>map(topic -> topic::has)
+                .findFirst()
+                .orElse(_ -> isAll);
+    }
 
-public boolean covers(PartitionSet other) {
-return union(other).equals(this);
-}
+    public boolean covers(PartitionSet other) {
+        return union(other).equals(this);
+    }
 
-public PartitionSet intersect(PartitionSet other) {
+    public PartitionSet intersect(PartitionSet other) {
         return isAll ? other : of(listed().filter(other::contains));
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.protocol;
 
-import java.util.List;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Network;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.wire.MalformedException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -116,14 +116,14 @@ public final class RpcEndpoint implements Network.Listener {
         network.send(peer, Lane.URGENT, Message.FORMAT.encode(notice));
     }
 
-    public void sendToAll(List<Address> peers, Message.Notice notice) {
-if (!peers.isEmpty()) {
-byte[] message = Message.FORMAT.encode(notice);
-peers.forEach(peer -> network.send(peer, Lane.URGENT, message));
-}
-}
+    public void sendToAll(Collection<Address> peers, Message.Notice notice) {
+        if (!peers.isEmpty()) {
+            byte[] message = Message.FORMAT.encode(notice);
+            peers.forEach(peer -> network.send(peer, Lane.URGENT, message));
+        }
+    }
 
-/** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */
+    /** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */
     public <T extends Response> void call(
             Address peer,
             String instance,

@@ -4,7 +4,6 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.worker.term.TermContext;
 import java.util.LinkedHashSet;
@@ -21,7 +20,7 @@ final class ControllerLink {
     private final TermContext termContext;
     private final Loop loop;
 
-    private final Supplier<Report> report;
+    private final Supplier<HeartbeatBuilder> reports;
     /** Those that it was started with, and any other that has given it an assignment. */
     private final Set<Address> controllers;
 
@@ -30,18 +29,24 @@ final class ControllerLink {
     private long unansweredBeats;
     private long version = -1;
     private final AtomicLong serial = new AtomicLong();
-    private boolean reportScheduled;
+    private boolean beatScheduled;
+    private boolean reportWanted;
+    private int pulsesPerReport;
+    private long reportSerial;
 
-    ControllerLink(TermContext termContext, List<Address> controllers, Supplier<Report> report) {
+    /** Whether the leader has answered since the last report, and so most likely has it. */
+    private boolean isReportAnswered;
+
+    ControllerLink(TermContext termContext, List<Address> controllers, Supplier<HeartbeatBuilder> reports) {
         this.termContext = termContext;
         this.loop = termContext.ports().loop();
         this.controllers = new LinkedHashSet<>(controllers);
-        this.report = report;
+        this.reports = reports;
     }
 
     void start() {
         unansweredBeats++;
-        reportSoon();
+        beatSoon();
         loop.schedule(termContext.settings().heartbeatInterval(), this::start);
     }
 
@@ -50,13 +55,20 @@ final class ControllerLink {
         boolean isNews = assignment.admission().equals(termContext.admission()) && assignment.version() > version;
         if (isNews) {
             version = assignment.version();
+            isReportAnswered = false;
             controllers.add(assignment.controller());
             heardFrom(assignment.controller());
         }
         return isNews;
     }
 
-    void heardFrom(Address controller) {
+    void onUnchanged(Message.Unchanged answer) {
+        isReportAnswered = leader.contains(answer.controller());
+        pulsesPerReport = answer.pulsesPerReport();
+        heardFrom(answer.controller());
+    }
+
+    private void heardFrom(Address controller) {
         leader = List.of(controller);
         heardNanos = loop.nanos();
         unansweredBeats = 0;
@@ -82,27 +94,56 @@ final class ControllerLink {
     }
 
     void reportSoon() {
-        if (!reportScheduled) {
-            reportScheduled = true;
+        reportWanted = true;
+        beatSoon();
+    }
+
+    private void beatSoon() {
+        if (!beatScheduled) {
+            beatScheduled = true;
             loop.schedule(0, this::send);
         }
     }
 
     private void send() {
-        reportScheduled = false;
+        beatScheduled = false;
+        long number = serial.incrementAndGet();
+        boolean isPulse = !reportWanted
+                && isReportAnswered
+                && number - reportSerial <= pulsesPerReport
+                && hearsLeader()
+                && !reports.get().hasNews();
+        Message.Notice beat = isPulse ? pulse(number) : heartbeat(number);
+        // A deposed leader may go on answering, so now and then all are told.
+        boolean isSure = number % 3 != 0 && hearsLeader();
+        termContext.exchange().sendToAll(isSure ? leader : controllers, beat);
+    }
+
+    private Message.Pulse pulse(long number) {
+        Admission admission = termContext.admission();
+        return new Message.Pulse(
+                admission.term(),
+                admission.nonce(),
+                number,
+                version,
+                reportSerial,
+                reports.get().takeCheckup());
+    }
+
+    private Message.Heartbeat heartbeat(long number) {
+        reportWanted = false;
+        isReportAnswered = false;
+        reportSerial = number;
         Admission admission = termContext.admission();
         RpcEndpoint exchange = termContext.exchange();
-        Message.Heartbeat heartbeat = new Message.Heartbeat(
+        return new Message.Heartbeat(
                 admission.term(),
                 admission.nonce(),
                 exchange.address(),
-                serial.incrementAndGet(),
+                number,
                 version,
-                report.get(),
+                reports.get().forHeartbeat(),
                 exchange.job(),
                 unansweredBeats > MAX_UNANSWERED_BEATS);
-        // A deposed leader may go on answering, so now and then all are told.
-        boolean isSure = heartbeat.serial() % 3 != 0 && hearsLeader();
-        (isSure ? leader : controllers).forEach(controller -> exchange.send(controller, heartbeat));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker;
 
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.Demand;
 import dev.tidewater.engine.protocol.Feature;
@@ -7,6 +8,7 @@ import dev.tidewater.engine.protocol.PendingOutputs;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.StoreCheck;
 import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.TopicFloors;
 import dev.tidewater.engine.protocol.Vitals;
@@ -26,9 +28,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** What a term says of itself, to the controller and in its own metrics. */
 final class HeartbeatBuilder {
+    /** What the leader acts on in a report that has no trouble in it. The rest is figures, which can wait for a few heartbeats. */
+    private record Gist(Readiness stance, StoreCheck store, Optional<Long> idleUntilWatermark, List<Epoch> settled) {}
+
     private final TaskContext taskContext;
     private final TermContext termContext;
     private final Collection<RangeTask> ranges;
@@ -43,6 +49,7 @@ final class HeartbeatBuilder {
     private final FallbackOffers fallbacks;
     private final Checkups checkups;
     private final TroubleLog troubleLog = new TroubleLog();
+    private Optional<Gist> reported = Optional.empty();
 
     HeartbeatBuilder(
             TaskContext taskContext,
@@ -82,6 +89,7 @@ final class HeartbeatBuilder {
                         .committer()
                         .outputs()
                         .takeSettledFloors(taskContext.committer().recoveryPoint()));
+        reported = gistOf(report);
         report.vitals().ifPresent(vitals -> troubleLog.onReport(report, vitals));
         report.ranges().stream()
                 .filter(RangeStatus::mayFailToRead)
@@ -90,6 +98,38 @@ final class HeartbeatBuilder {
                 .forEach(source -> unreachedInputs.onReadFailed(
                         taskContext.inputs().layout().locate(source.partition())));
         return report;
+    }
+
+    /** Since the last report. News that this overlooks is only a little late, as after a lost heartbeat. */
+    boolean hasNews() {
+        return reported.isEmpty()
+                || !reported.equals(gistOf(report(Optional.empty(), List.of(), Optional.empty(), List.of())));
+    }
+
+    Optional<Checkup> takeCheckup() {
+        return checkups.take();
+    }
+
+    private Optional<Gist> gistOf(Report report) {
+        boolean isWell = report.stalledMillis()
+                        < termContext.settings().heartbeatInterval().toMillis()
+                && report.fault().isEmpty()
+                && Stream.of(
+                                report.problems(),
+                                report.released(),
+                                report.pendingOutputs(),
+                                report.stuckOutputs(),
+                                report.outputDoubts(),
+                                report.keySchemas(),
+                                report.verdicts())
+                        .allMatch(List::isEmpty)
+                && report.ranges().stream()
+                        .allMatch(range -> range.phase() == RangeStatus.Phase.SETTLED
+                                && range.problem().isEmpty()
+                                && range.sightings().isEmpty());
+        List<Epoch> epochs = report.ranges().stream().map(RangeStatus::epoch).toList();
+        return Optional.of(new Gist(report.stance(), report.store(), report.idleUntilWatermark(), epochs))
+                .filter(_ -> isWell);
     }
 
     TermFigures figures() {

@@ -11,7 +11,6 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Parts;
-import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.RpcEndpoint;
@@ -137,7 +136,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         JobTopology layout = first.layout();
         this.termContext = TermContext.open(ports, settings, layout, first.admission(), exchange);
         this.migration = MigrationContext.open(termContext, topics);
-        this.link = new ControllerLink(termContext, worker.controllers(), this::heartbeatReport);
+        this.link = new ControllerLink(termContext, worker.controllers(), this::reports);
         CommitDraft draft = new CommitDraft(job, layout, first.admission().producerId(), termContext.features());
         LatencyLog latencyLog = new LatencyLog(termContext, migration.throttle()::recentBytesPerSecond);
         Committer committer = new Committer(
@@ -309,7 +308,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Message.Unchanged unchanged -> {
                 taskContext.stages().onHeldRecords(unchanged.heldRecords());
                 idleness.onHeard(unchanged.idleUntilWatermark());
-                link.heardFrom(unchanged.controller());
+                link.onUnchanged(unchanged);
             }
             case Message.Evicted(long nonce)
             when nonce == termContext.admission().nonce() -> end(Ending.FENCED);
@@ -343,6 +342,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                     Message.Heartbeat _,
                     Message.Stuck _,
                     Message.Died _,
+                    Message.Pulse _,
                     Message.Busy _,
                     Message.TimedOut _,
                     Message.Trial _,
@@ -543,8 +543,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         });
     }
 
-    private Report heartbeatReport() {
-        return reports.forHeartbeat();
+    private HeartbeatBuilder reports() {
+        return reports;
     }
 
     private void end(Ending ending) {

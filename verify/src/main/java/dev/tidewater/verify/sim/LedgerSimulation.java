@@ -146,6 +146,9 @@ final class LedgerSimulation extends Simulation {
                 ? new Cluster(world, scenario, this::jobWithIds)
                 : new Cluster(world, scenario);
         cluster.operate(Scaling.MANUAL.followingGrowth(followsGrowth()), Duration.ZERO);
+        if (seed % 3 == 0 && cluster.startedAtLatestLevel()) {
+            cluster.reportAsInALargeFleet();
+        }
         senders = new LedgerSenders(world, scenario, cluster.kafka(), oracle);
         nemesis = new Nemesis(world, scenario, cluster);
         operator = new Operator(world, scenario, cluster, nemesis::lastMove);

@@ -66,7 +66,7 @@ public final class ControlState {
     private LoggedOutputs outputs = new LoggedOutputs();
     private final LateCopies repeats = new LateCopies();
     private long version;
-private long rosterChanges;
+    private long rosterChanges;
     private Optional<JobTopology> layout = Optional.empty();
     private ControlEvent.Plan plan = new ControlEvent.Plan(0, "no plan yet", 0, 0, 0, 0, Optional.empty());
     private Optional<StoreMarker> storeMarker = Optional.empty();
@@ -90,9 +90,9 @@ private long rosterChanges;
             case ControlEvent.GraphChanged changed -> changeGraph(changed);
             case ControlEvent.OutputAdded(JobTopology.Topic topic) -> layout = Optional.of(layout().with(topic));
             case ControlEvent.OutputChanged(JobTopology.Topic topic) -> {
-rosterChanges++;
-layout = Optional.of(layout().withChanged(topic));
-}
+                rosterChanges++;
+                layout = Optional.of(layout().withChanged(topic));
+            }
             case ControlEvent.FeatureLevelRequired(int level) -> requiredLevel = level;
             case ControlEvent.FeatureLevelRaised(int level) -> layout = Optional.of(layout().atFeatureLevel(level));
             case ControlEvent.InstanceChosen(String instance) -> chosenInstance = Optional.of(instance);
@@ -161,9 +161,9 @@ layout = Optional.of(layout().withChanged(topic));
             case ControlEvent.OutputResumed resumed
             when hasEnded(resumed.term()) -> outputs.onResumed(resumed.term(), resumed.resumption());
             case ControlEvent.OutputResumed resumed -> {
-rosterChanges++;
-members.put(resumed.term(), member(resumed.term()).with(resumed.resumption()));
-}
+                rosterChanges++;
+                members.put(resumed.term(), member(resumed.term()).with(resumed.resumption()));
+            }
             case ControlEvent.Concluded(PastPlan past) -> {
                 history.add(past);
                 history.subList(0, Math.max(0, history.size() - PLANS_KEPT)).clear();
@@ -253,11 +253,11 @@ members.put(resumed.term(), member(resumed.term()).with(resumed.resumption()));
     }
 
     /** Rises whenever a member comes, goes, changes its role or is ordered to end, and whenever an epoch changes. Unlike the version, it stands still in calm. */
-public long rosterChanges() {
-return rosterChanges;
-}
+    public long rosterChanges() {
+        return rosterChanges;
+    }
 
-/** The feature level that every node must support. It is above the topology's only in the middle of a raise. */
+    /** The feature level that every node must support. It is above the topology's only in the middle of a raise. */
     public int requiredLevel() {
         return Math.max(requiredLevel, layout.map(JobTopology::featureLevel).orElse(0));
     }
@@ -567,7 +567,7 @@ return rosterChanges;
     }
 
     private void add(Member member) {
-rosterChanges++;
+        rosterChanges++;
         members.put(member.term(), member);
         Stream.of(byId, byAddress, byBuild).forEach(index -> index.add(member));
         journalsOfMembers.set(member.admission().journal());
@@ -577,7 +577,7 @@ rosterChanges++;
     }
 
     private void remove(Member member) {
-rosterChanges++;
+        rosterChanges++;
         members.remove(member.term());
         Stream.of(byId, byAddress, byBuild).forEach(index -> index.remove(member));
         journalsOfMembers.clear(member.admission().journal());
@@ -585,12 +585,12 @@ rosterChanges++;
     }
 
     private void setRole(Term term, Role role) {
-rosterChanges++;
+        rosterChanges++;
         members.put(term, member(term).withRole(role));
     }
 
     private void put(EpochState epochState) {
-rosterChanges++;
+        rosterChanges++;
         epochStates.put(epochState.epoch(), epochState);
         byPartition
                 .computeIfAbsent(epochState.range().partition(), partition -> new TreeSet<>())
@@ -599,7 +599,7 @@ rosterChanges++;
     }
 
     private void remove(EpochState epochState) {
-rosterChanges++;
+        rosterChanges++;
         epochStates.remove(epochState.epoch());
         fallbacks.remove(epochState.epoch());
         Objects.requireNonNull(byPartition.get(epochState.range().partition())).remove(epochState.epoch());

@@ -41,13 +41,23 @@ public final class StandbyHeartbeats {
     }
 
     public void onNotice(Message.Notice notice) {
-        if (notice instanceof Message.Heartbeat beat
-                && state.findMember(beat.term())
-                        .filter(member -> member.admission().nonce() == beat.nonce())
+        if (notice instanceof Message.Heartbeat beat) {
+            hear(beat.term(), beat.nonce(), beat.report().ranges());
+        } else if (notice instanceof Message.Pulse pulse) {
+            hear(
+                    pulse.term(),
+                    pulse.nonce(),
+                    lastHeard(pulse.term()).map(Heard::ranges).orElse(List.of()));
+        }
+    }
+
+    private void hear(Term term, long nonce, List<RangeStatus> ranges) {
+        if (state.findMember(term)
+                        .filter(member -> member.admission().nonce() == nonce)
                         .isPresent()
-                && byTerm.put(beat.term(), new Heard(loop.nanos(), beat.report().ranges())) == null
+                && byTerm.put(term, new Heard(loop.nanos(), ranges)) == null
                 && byTerm.size() > 2 * state.members().size()) {
-            byTerm.keySet().removeIf(term -> state.findMember(term).isEmpty());
+            byTerm.keySet().removeIf(other -> state.findMember(other).isEmpty());
         }
     }
 

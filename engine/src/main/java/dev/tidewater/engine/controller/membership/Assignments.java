@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.HungCall;
@@ -33,10 +34,16 @@ import java.util.stream.Stream;
 
 /** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
 public final class Assignments {
+    /** So many cost the leader next to nothing, and a small job's figures stay as fresh as they can be. */
+    private static final int FEWEST_REPORTS_PER_BEAT = 250;
+
+    /** A report then still comes within the failure timeout. */
+    private static final int MOST_BEATS_PER_REPORT = 4;
+
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
-private final ReportWatch holding;
+    private final ReportWatch holding;
     private final Set<Term> toSend = new TreeSet<>();
     private final List<Address> upToDate = new ArrayList<>();
 
@@ -49,7 +56,8 @@ private final ReportWatch holding;
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
-this.holding = heartbeats.watch(report -> report.restatement().checkpoints().stream().anyMatch(Assignments::mayHoldRecords));
+        this.holding = heartbeats.watch(
+                report -> report.restatement().checkpoints().stream().anyMatch(Assignments::mayHoldRecords));
         this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
     }
 
@@ -145,10 +153,16 @@ this.holding = heartbeats.watch(report -> report.restatement().checkpoints().str
     /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
     public void tick() {
         heldRecords = findHeldRecords();
-        Message.Unchanged unchanged =
-                new Message.Unchanged(context.exchange().address(), heldRecords, findIdleUntilWatermark());
+        Message.Unchanged unchanged = new Message.Unchanged(
+                context.exchange().address(), heldRecords, findIdleUntilWatermark(), pulsesPerReport());
         context.exchange().sendToAll(upToDate, unchanged);
         upToDate.clear();
+    }
+
+    /** A power of two less one, so that the third of the heartbeats which standbys get has reports too. */
+    private int pulsesPerReport() {
+        int beats = Math.clamp(state.members().size() / FEWEST_REPORTS_PER_BEAT, 1, MOST_BEATS_PER_REPORT);
+        return state.layout().has(Feature.PULSES) ? Integer.highestOneBit(beats) - 1 : 0;
     }
 
     public void resend(Term term) {
@@ -261,16 +275,21 @@ this.holding = heartbeats.watch(report -> report.restatement().checkpoints().str
 
     /** Those in the workers' last checkpoints. */
     private List<HeldRecord> findHeldRecords() {
-        return holding.reports().stream().flatMap(report -> report.restatement().checkpoints().stream()).filter(Assignments::mayHoldRecords).flatMap(this::heldRecordsIn)
+        return holding.reports().stream()
+                .flatMap(report -> report.restatement().checkpoints().stream())
+                .filter(Assignments::mayHoldRecords)
+                .flatMap(this::heldRecordsIn)
                 .distinct()
                 .toList();
     }
 
     private static boolean mayHoldRecords(Checkpoint checkpoint) {
-return !checkpoint.source().futureRecords().isEmpty() || checkpoint.added().stream().anyMatch(added -> !added.position().futureRecords().isEmpty());
-}
+        return !checkpoint.source().futureRecords().isEmpty()
+                || checkpoint.added().stream()
+                        .anyMatch(added -> !added.position().futureRecords().isEmpty());
+    }
 
-private Stream<HeldRecord> heldRecordsIn(Checkpoint checkpoint) {
+    private Stream<HeldRecord> heldRecordsIn(Checkpoint checkpoint) {
         JobTopology layout = state.layout();
         return checkpoint
                 .sources(layout.locate(checkpoint.range().partition()).index())

@@ -90,11 +90,11 @@ public final class ClosingTerms {
     }
 
     /** Those that have yet to end. */
-public Set<Term> open() {
-return closers.keySet();
-}
+    public Set<Term> open() {
+        return closers.keySet();
+    }
 
-/** @see OutputFinisher#doubts */
+    /** @see OutputFinisher#doubts */
     public List<OutputDoubt> doubtsOf(Term term, List<Resumption> resumptions) {
         return finisherOf(term).map(finisher -> finisher.doubts(resumptions)).orElse(List.of());
     }

@@ -66,8 +66,7 @@ final class DeferredTailChecks {
 
     /** All commits must have been read. */
     void require(PartitionSet partitions) {
-        ends.within(partitions)
-                .forEach(end -> checks.putIfAbsent(end.partition(), new Check(end)));
+        ends.within(partitions).forEach(end -> checks.putIfAbsent(end.partition(), new Check(end)));
     }
 
     PartitionSet unchecked() {

@@ -1,18 +1,17 @@
 package dev.tidewater.engine.controller.membership;
 
-import java.util.Set;
-import java.util.TreeSet;
-import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
@@ -20,6 +19,9 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,7 +39,7 @@ public final class FailureDetector {
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
     private final Memo<List<Term>> orderedToEnd;
-private final SilenceRule silence;
+    private final SilenceRule silence;
     private final SickWorkers sickWorkers;
     private final SlowWorkers slowWorkers;
 
@@ -60,9 +62,12 @@ private final SilenceRule silence;
         this.admissions = admissions;
         this.fence = fence;
         this.orderedToEnd = heartbeats.whileRosterStands(() -> context.state().members().stream()
-.filter(member -> !member.resumptions().isEmpty() || context.state().layout().outdates(member.term()))
-.map(Member::term).filter(heartbeats::isAlive).toList());
-this.silence = new SilenceRule(context, heartbeats, storeAnswers);
+                .filter(member -> !member.resumptions().isEmpty()
+                        || context.state().layout().outdates(member.term()))
+                .map(Member::term)
+                .filter(heartbeats::isAlive)
+                .toList());
+        this.silence = new SilenceRule(context, heartbeats, storeAnswers);
         this.sickWorkers = new SickWorkers(context, heartbeats, storeLacksRuns, fence);
         this.slowWorkers = new SlowWorkers(
                 context, heartbeats, () -> storeAnswers.getAsBoolean() && !storeLacksRuns.getAsBoolean(), fence);
@@ -75,8 +80,8 @@ this.silence = new SilenceRule(context, heartbeats, storeAnswers);
     }
 
     /** May fence the term. */
-    public void onReport(Member member, Report report) {
-        slowWorkers.onReport(member, report);
+    public void onHeartbeat(Member member, Report latest, Optional<Checkup> checkup) {
+        slowWorkers.onHeartbeat(member, latest, checkup);
     }
 
     /** A join can be late, so it ends no term by itself. The term must still fall silent. */
@@ -109,28 +114,31 @@ this.silence = new SilenceRule(context, heartbeats, storeAnswers);
         lastTickNanos = now;
 
         silence.tick(now);
-answered = 0;
-unanswered = 0;
-Set<Term> suspects = new TreeSet<>(orderedToEnd.get());
-for (HeartbeatTracker.Presence presence : heartbeats.alive()) {
-presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
-if (presence.isResponsive(now)) {
-answered += presence.unanswered ? 0 : 1;
-unanswered += presence.unanswered ? 1 : 0;
-}
-if (presence.isQuiet(now) || now >= presence.deadlineNanos || presence.behindSinceNanos < now || presence.stalled) {
-suspects.add(presence.term);
-} else {
-presence.wellSinceNanos = Long.MAX_VALUE;
-}
-}
-context.decisions().noteWhetherAlone(answered + unanswered == 0);
-// If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
-if (answered + unanswered > 0 || admissions.isAnyoneWaiting()) {
-suspects.forEach(term -> check(context.state().member(term), heartbeats.of(term), now));
-}
-sickWorkers.tick();
-slowWorkers.tick(now);
+        answered = 0;
+        unanswered = 0;
+        Set<Term> suspects = new TreeSet<>(orderedToEnd.get());
+        for (HeartbeatTracker.Presence presence : heartbeats.alive()) {
+            presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
+            if (presence.isResponsive(now)) {
+                answered += presence.unanswered ? 0 : 1;
+                unanswered += presence.unanswered ? 1 : 0;
+            }
+            if (presence.isQuiet(now)
+                    || now >= presence.deadlineNanos
+                    || presence.behindSinceNanos < now
+                    || presence.stalled) {
+                suspects.add(presence.term);
+            } else {
+                presence.wellSinceNanos = Long.MAX_VALUE;
+            }
+        }
+        context.decisions().noteWhetherAlone(answered + unanswered == 0);
+        // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
+        if (answered + unanswered > 0 || admissions.isAnyoneWaiting()) {
+            suspects.forEach(term -> check(context.state().member(term), heartbeats.of(term), now));
+        }
+        sickWorkers.tick();
+        slowWorkers.tick(now);
     }
 
     public List<Problem> problems() {

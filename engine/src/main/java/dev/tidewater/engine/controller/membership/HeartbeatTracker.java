@@ -1,16 +1,9 @@
 package dev.tidewater.engine.controller.membership;
 
-import java.util.LinkedHashMap;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.StandbyHeartbeats;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Network;
@@ -23,16 +16,23 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** What a leader has heard from each open term. None of it is logged: a new leader hears it again. */
 public final class HeartbeatTracker {
     /** One term. */
     static final class Presence {
-final Term term;
+        final Term term;
         long deadlineNanos;
         long heardNanos;
         int disconnects;
@@ -97,16 +97,16 @@ final Term term;
 
         boolean onProbation;
         boolean hasRecord;
-        
 
         /** Whether its last report shows a commit or a release that is stuck. */
-boolean stalled;
+        boolean stalled;
 
-/** Whether its worker has asked for another term since it was last heard. */
+        /** Whether its worker has asked for another term since it was last heard. */
         boolean abandoned;
 
         private long firstHeardNanos = Long.MAX_VALUE;
         private long serial;
+        private long reportSerial;
         /** When it would have been silent for too long, had it not said that it is busy. */
         private long reportDeadlineNanos = Long.MAX_VALUE;
 
@@ -114,26 +114,26 @@ boolean stalled;
         private Optional<Report> report = Optional.empty();
 
         Presence(Term term) {
-this.term = term;
-}
+            this.term = term;
+        }
 
-Optional<Report> report() {
-return report;
-}
+        Optional<Report> report() {
+            return report;
+        }
 
-boolean isOverdue(long nowNanos) {
-return Math.min(deadlineNanos, reportDeadlineNanos) <= nowNanos;
-}
+        boolean isOverdue(long nowNanos) {
+            return Math.min(deadlineNanos, reportDeadlineNanos) <= nowNanos;
+        }
 
-/** For one that is alive. */
-boolean isResponsive(long nowNanos) {
-return firstHeardNanos != Long.MAX_VALUE && !isOverdue(nowNanos);
-}
+        /** For one that is alive. */
+        boolean isResponsive(long nowNanos) {
+            return firstHeardNanos != Long.MAX_VALUE && !isOverdue(nowNanos);
+        }
 
-/** Whether it has missed two heartbeats. */
-boolean isQuiet(long nowNanos) {
-return nowNanos - heardNanos >= timeoutNanos / 3;
-}
+        /** Whether it has missed two heartbeats. */
+        boolean isQuiet(long nowNanos) {
+            return nowNanos - heardNanos >= timeoutNanos / 3;
+        }
     }
 
     private final LeaderContext context;
@@ -141,12 +141,12 @@ return nowNanos - heardNanos >= timeoutNanos / 3;
     private final Reachability inputs;
     private final Map<Term, Presence> presences = new HashMap<>();
 
-/** Those of the members that it has not given up on, oldest first. */
-private final Map<Term, Presence> alive = new LinkedHashMap<>();
+    /** Those of the members that it has not given up on, oldest first. */
+    private final Map<Term, Presence> alive = new LinkedHashMap<>();
 
-private final Set<Term> beingReplaced = new HashSet<>();
-private final List<ReportWatch> watches = new ArrayList<>();
-private long givenUp;
+    private final Set<Term> beingReplaced = new HashSet<>();
+    private final List<ReportWatch> watches = new ArrayList<>();
+    private long givenUp;
 
     public HeartbeatTracker(LeaderContext context, StandbyHeartbeats overheard) {
         this.overheard = overheard;
@@ -155,34 +155,34 @@ private long givenUp;
                 context.ports().loop(),
                 context.settings().failureTimeout(),
                 context.ports().log()::estimateExtent);
-context.state().members().forEach(member -> alive.put(member.term(), of(member.term())));
-}
+        context.state().members().forEach(member -> alive.put(member.term(), of(member.term())));
+    }
 
-/** Must be called before the first heartbeat. */
-public ReportWatch watch(Predicate<Report> condition) {
-watches.add(new ReportWatch(condition));
-return watches.getLast();
-}
+    /** Must be called before the first heartbeat. */
+    public ReportWatch watch(Predicate<Report> condition) {
+        watches.add(new ReportWatch(condition));
+        return watches.getLast();
+    }
 
-public ReportWatch watchRanges(Predicate<RangeStatus> condition) {
-return watch(report -> {
-for (RangeStatus range : report.ranges()) {
-if (condition.test(range)) {
-return true;
-}
-}
-return false;
-});
-}
+    public ReportWatch watchRanges(Predicate<RangeStatus> condition) {
+        return watch(report -> {
+            for (RangeStatus range : report.ranges()) {
+                if (condition.test(range)) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
 
-/** For a walk that looks only at the members' roles, the epochs, and who is alive. */
-public <T> Memo<T> whileRosterStands(Supplier<T> walk) {
-return new Memo<>(() -> context.state().rosterChanges() + givenUp, walk);
-}
+    /** For a walk that looks only at the members' roles, the epochs, and who is alive. */
+    public <T> Memo<T> whileRosterStands(Supplier<T> walk) {
+        return new Memo<>(() -> context.state().rosterChanges() + givenUp, walk);
+    }
 
-Collection<Presence> alive() {
-return alive.values();
-}
+    Collection<Presence> alive() {
+        return alive.values();
+    }
 
     Presence of(Term term) {
         return presences.computeIfAbsent(term, it -> {
@@ -205,7 +205,7 @@ return alive.values();
     void onAdmitted(Term term, long timeoutMillis) {
         Presence presence = of(term);
         alive.put(term, presence);
-presence.untold = true;
+        presence.untold = true;
         presence.starting = true;
         presence.timeoutNanos = timeoutNanosFor(timeoutMillis);
         presence.deadlineNanos = context.nanos() + 2 * presence.timeoutNanos;
@@ -218,44 +218,66 @@ presence.untold = true;
 
     /** Takes a heartbeat unless it is out of date. A report from before the logged recovery point would hide spans. */
     public boolean accept(Member member, Message.Heartbeat heartbeat) {
+        Report report = heartbeat.report();
         Presence presence = of(member.term());
-        if (presence.failed) {
-            presence.ignoredUntilNanos = context.nanos() + presence.timeoutNanos;
+        if (!isHeeded(presence, heartbeat.serial())
+                || report.recoveryPoint().commit() < member.recoveryPoint().commit()) {
             return false;
         }
-        if (heartbeat.serial() <= presence.serial
-                || heartbeat.report().recoveryPoint().commit()
-                        < member.recoveryPoint().commit()) {
-            return false;
-        }
-        presence.serial = heartbeat.serial();
+        presence.reportSerial = heartbeat.serial();
         presence.reportedVersion = heartbeat.version();
-        Optional<String> fault = faultIn(heartbeat.report());
+        Optional<String> fault = faultIn(report);
         if (presence.fault.isPresent() != fault.isPresent()) {
             presence.faultChangedNanos = context.nanos();
         }
         presence.fault = fault;
         presence.firstHeardNanos = Math.min(presence.firstHeardNanos, context.nanos());
-        presence.report = Optional.of(heartbeat.report());
-presence.stalled = isStalled(heartbeat.report());
-for (ReportWatch watch : watches) {
-watch.onReport(member.term(), heartbeat.report());
-}
+        presence.report = Optional.of(report);
+        presence.stalled = isStalled(report);
+        for (ReportWatch watch : watches) {
+            watch.onReport(member.term(), report);
+        }
         // What it says to a new leader at first is about the time before.
         presence.unanswered =
                 heartbeat.unanswered() && context.nanos() - presence.firstHeardNanos > presence.timeoutNanos;
+        hear(presence, heartbeat.serial());
+        return true;
+    }
+
+    /** A pulse counts only if this leader has the report that it stands on. The worker, left unanswered, soon sends another. */
+    public Optional<Report> acceptPulse(Member member, Message.Pulse pulse) {
+        Presence presence = of(member.term());
+        if (!isHeeded(presence, pulse.serial())
+                || presence.report.isEmpty()
+                || pulse.reportSerial() != presence.reportSerial) {
+            return Optional.empty();
+        }
+        presence.unanswered = false;
+        hear(presence, pulse.serial());
+        return presence.report;
+    }
+
+    private boolean isHeeded(Presence presence, long serial) {
+        if (presence.failed) {
+            presence.ignoredUntilNanos = context.nanos() + presence.timeoutNanos;
+        }
+        return !presence.failed && serial > presence.serial;
+    }
+
+    private void hear(Presence presence, long serial) {
+        presence.serial = serial;
         presence.deadlineNanos = context.nanos() + presence.timeoutNanos;
         presence.reportDeadlineNanos = Long.MAX_VALUE;
         presence.heardNanos = context.nanos();
         presence.disconnects = 0;
         presence.abandoned = false;
         presence.starting = false;
-        return true;
     }
 
     /** An input that this leader cannot reach either is no fault of the worker's. */
     private Optional<String> faultIn(Report report) {
-        return report.fault().or(() -> report.unreachedInputs().stream()
+        return report.fault()
+                .or(() -> report.unreachedInputs().stream()
                         .filter(inputs::reaches)
                         .findFirst()
                         .map(input -> "it cannot reach the broker of " + input + ", which the controller can"));
@@ -279,8 +301,8 @@ watch.onReport(member.term(), heartbeat.report());
     public RecoveryPoint giveUpOn(Member member) {
         Presence presence = of(member.term());
         presence.failed = true;
-alive.remove(member.term());
-givenUp++;
+        alive.remove(member.term());
+        givenUp++;
         presence.countsDisconnectsUntilNanos = Math.min(
                 presence.countsDisconnectsUntilNanos,
                 context.nanos() + context.settings().tickInterval().toNanos());
@@ -300,9 +322,9 @@ givenUp++;
 
     public void forget(Term term) {
         presences.remove(term);
-alive.remove(term);
-beingReplaced.remove(term);
-watches.forEach(watch -> watch.forget(term));
+        alive.remove(term);
+        beingReplaced.remove(term);
+        watches.forEach(watch -> watch.forget(term));
     }
 
     public boolean isAlive(Term term) {
@@ -317,7 +339,7 @@ watches.forEach(watch -> watch.forget(term));
     /** Whether it has reported, and goes on doing so. */
     public boolean isResponsive(Term term) {
         Presence presence = alive.get(term);
-return presence != null && presence.isResponsive(context.nanos());
+        return presence != null && presence.isResponsive(context.nanos());
     }
 
     /**
@@ -348,19 +370,19 @@ return presence != null && presence.isResponsive(context.nanos());
     /** Whether it is slow, and is to hand its ranges to a spare. It then becomes a spare itself, and does not exit. */
     public boolean isBeingReplaced(Term term) {
         return beingReplaced.contains(term);
-}
+    }
 
-public boolean isAnyBeingReplaced() {
-return !beingReplaced.isEmpty();
-}
+    public boolean isAnyBeingReplaced() {
+        return !beingReplaced.isEmpty();
+    }
 
-void setBeingReplaced(Term term, boolean replaced) {
-if (replaced) {
-beingReplaced.add(term);
-} else {
-beingReplaced.remove(term);
-}
-}
+    void setBeingReplaced(Term term, boolean replaced) {
+        if (replaced) {
+            beingReplaced.add(term);
+        } else {
+            beingReplaced.remove(term);
+        }
+    }
 
     /** Whether it is too soon to say if it can commit. */
     public boolean isUntried(Term term) {
@@ -419,11 +441,12 @@ beingReplaced.remove(term);
     /** Whether the store lacks so many of its changes that a new owner of its ranges would stand still until it had saved them. */
     public boolean hasStoreBacklog(Term term) {
         return reportOf(term).filter(HeartbeatTracker::showsStoreBacklog).isPresent();
-}
+    }
 
-public static boolean showsStoreBacklog(Report report) {
-return !report.problems().isEmpty() && report.problems().stream().anyMatch(problem -> problem.is(StoreProblem.STORE_BACKLOG));
-}
+    public static boolean showsStoreBacklog(Report report) {
+        return !report.problems().isEmpty()
+                && report.problems().stream().anyMatch(problem -> problem.is(StoreProblem.STORE_BACKLOG));
+    }
 
     public boolean hasWrongStore(Term term) {
         return reportOf(term).filter(report -> report.store().wrong()).isPresent();

@@ -34,7 +34,7 @@ final class SickWorkers {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
-private final ReportWatch faulty;
+    private final ReportWatch faulty;
 
     /** A sick worker's disk may then have the last copy, which only it can go on using. */
     private final BooleanSupplier storeLacksRuns;
@@ -56,7 +56,8 @@ private final ReportWatch faulty;
         this.heartbeats = heartbeats;
         this.storeLacksRuns = storeLacksRuns;
         this.fence = fence;
-this.faulty = heartbeats.watch(report -> report.fault().isPresent() || !report.unreachedInputs().isEmpty());
+        this.faulty = heartbeats.watch(report ->
+                report.fault().isPresent() || !report.unreachedInputs().isEmpty());
     }
 
     void tick() {
@@ -68,7 +69,7 @@ this.faulty = heartbeats.watch(report -> report.fault().isPresent() || !report.u
             return;
         }
         for (Term term : faulty.terms()) {
-Member member = state.member(term);
+            Member member = state.member(term);
             Optional<String> fault = faultOf(member.term());
             if (fault.isPresent()
                     && member.role() == Role.ACTIVE
@@ -87,7 +88,9 @@ Member member = state.member(term);
         if (!heartbeats.isAnyFit()) {
             return List.of();
         }
-        return faulty.terms().stream().map(state::member).filter(member -> member.role() == Role.SPARE)
+        return faulty.terms().stream()
+                .map(state::member)
+                .filter(member -> member.role() == Role.SPARE)
                 .flatMap(member -> faultOf(member.term())
                         .map(why -> WorkerProblem.WORKER_SICK.of(
                                 member.id(), member.id() + " is given no ranges, since " + why))

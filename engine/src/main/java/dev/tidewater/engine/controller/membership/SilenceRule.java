@@ -1,10 +1,9 @@
 package dev.tidewater.engine.controller.membership;
 
-import java.util.Collection;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.port.Network.Knock;
-import java.util.List;
+import java.util.Collection;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -52,11 +51,11 @@ final class SilenceRule {
     }
 
     void tick(long now) {
-grace.tick(now);
-isAnyFit = heartbeats.isAnyFit();
-Collection<HeartbeatTracker.Presence> alive = heartbeats.alive();
-long lively = alive.stream().filter(presence -> !presence.isQuiet(now)).count();
-if (tickedNanos < now - context.settings().heartbeatInterval().toNanos()) {
+        grace.tick(now);
+        isAnyFit = heartbeats.isAnyFit();
+        Collection<HeartbeatTracker.Presence> alive = heartbeats.alive();
+        long lively = alive.stream().filter(presence -> !presence.isQuiet(now)).count();
+        if (tickedNanos < now - context.settings().heartbeatInterval().toNanos()) {
             awakeNanos = now;
         }
         tickedNanos = now;

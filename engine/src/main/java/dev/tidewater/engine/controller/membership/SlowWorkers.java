@@ -103,16 +103,18 @@ final class SlowWorkers {
         if (nowNanos >= nextLookNanos) {
             nextLookNanos = nowNanos + BETWEEN_LOOKS_NANOS;
             // With nobody late there is nobody to compare.
-boolean isAnyLate = checkups().stream().anyMatch(checkup -> checkup.waitMillis() >= lateMillis());
-processors.look(state.members().stream().filter(_ -> isAnyLate)
+            boolean isAnyLate = checkups().stream().anyMatch(checkup -> checkup.waitMillis() >= lateMillis());
+            processors.look(
+                    state.members().stream()
+                            .filter(_ -> isAnyLate)
                             .flatMap(member -> workOf(member).stream())
                             .toList(),
                     lateMillis());
         }
     }
 
-    void onReport(Member member, Report report) {
-        report.checkup().ifPresent(checkup -> onCheckup(member, report, checkup));
+    void onHeartbeat(Member member, Report report, Optional<Checkup> fresh) {
+        fresh.ifPresent(checkup -> onCheckup(member, report, checkup));
         HeartbeatTracker.Presence presence = heartbeats.of(member.term());
         if (heartbeats.isBeingReplaced(member.term())) {
             followReplacement(member);
@@ -377,17 +379,17 @@ processors.look(state.members().stream().filter(_ -> isAnyLate)
     }
 
     private List<Checkup> checkups() {
-long now = context.nanos();
-List<Checkup> checkups = new ArrayList<>();
-for (HeartbeatTracker.Presence presence : heartbeats.alive()) {
-if (presence.isResponsive(now)) {
-presence.checkup.ifPresent(checkups::add);
-}
-}
-return checkups;
-}
+        long now = context.nanos();
+        List<Checkup> checkups = new ArrayList<>();
+        for (HeartbeatTracker.Presence presence : heartbeats.alive()) {
+            if (presence.isResponsive(now)) {
+                presence.checkup.ifPresent(checkups::add);
+            }
+        }
+        return checkups;
+    }
 
-private Optional<Checkup> checkupOf(Member member) {
+    private Optional<Checkup> checkupOf(Member member) {
         return heartbeats.isResponsive(member.term()) ? heartbeats.of(member.term()).checkup : Optional.empty();
     }
 }

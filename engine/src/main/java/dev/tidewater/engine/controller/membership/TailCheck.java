@@ -106,24 +106,25 @@ final class TailCheck {
         ControlState state = context.state();
         afterAnElection = elections != 0;
         boolean isSettled = state.tails().isAccepted(admission.term())
-|| state.tails().awaitsAcceptance(admission.term())
-|| state.epochStatesOf(admission.term()).allMatch(EpochState::isClosed);
-commitsAreMissing &= !isSettled;
-Consumer<PartitionSet> begin = scope -> beginWithin(scope, elections > 1 && !isWorkerGone, fences);
-PartitionSet logged = state.outputs().scopes().of(admission.term(), state.layout());
-// With no election, the leader that took the last commit also took the fence, so nothing between them can be lost.
-if (isSettled || (!afterAnElection && !commitsAreMissing)) {
-begin.accept(PartitionSet.NONE);
-} else if (logged.covers(ends.partitions())) {
-begin.accept(logged);
-} else {
-scopes.find(admission.term(), begin);
-}
-}
+                || state.tails().awaitsAcceptance(admission.term())
+                || state.epochStatesOf(admission.term()).allMatch(EpochState::isClosed);
+        commitsAreMissing &= !isSettled;
+        Consumer<PartitionSet> begin = scope -> beginWithin(scope, elections > 1 && !isWorkerGone, fences);
+        PartitionSet logged = state.outputs().scopes().of(admission.term(), state.layout());
+        // With no election, the leader that took the last commit also took the fence, so nothing between them can be
+        // lost.
+        if (isSettled || (!afterAnElection && !commitsAreMissing)) {
+            begin.accept(PartitionSet.NONE);
+        } else if (logged.covers(ends.partitions())) {
+            begin.accept(logged);
+        } else {
+            scopes.find(admission.term(), begin);
+        }
+    }
 
-private void beginWithin(PartitionSet scope, boolean batchesMayArrive, LastBatches.Fences fences) {
-ends.within(scope).forEach(end -> unanswered.put(end.partition(), end));
-if (unanswered.isEmpty()) {
+    private void beginWithin(PartitionSet scope, boolean batchesMayArrive, LastBatches.Fences fences) {
+        ends.within(scope).forEach(end -> unanswered.put(end.partition(), end));
+        if (unanswered.isEmpty()) {
             conclude();
         } else if (batchesMayArrive && !commitsAreMissing) {
             lastBatches = Optional.of(LastBatches.await(context, admission, fences, this::askAll));

@@ -1,16 +1,14 @@
 package dev.tidewater.engine.controller.planning;
 
-import dev.tidewater.engine.controller.membership.ReportWatch;
-import dev.tidewater.engine.controller.log.Memo;
-import java.util.Map;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
-import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -21,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -36,25 +35,32 @@ final class Candidates {
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
     private final FrozenCopies copies;
-private final ReportWatch stopping;
-private final ReportWatch withWrongStore;
-private final ReportWatch withStoreBacklog;
-private final Memo<Map<Role, List<Term>>> byRole;
-private final Memo<List<Term>> active;
-private final Memo<List<WorkerInfo>> failed;
-private final Memo<Boolean> hasOrphans;
+    private final ReportWatch stopping;
+    private final ReportWatch withWrongStore;
+    private final ReportWatch withStoreBacklog;
+    private final Memo<Map<Role, List<Term>>> byRole;
+    private final Memo<List<Term>> active;
+    private final Memo<List<WorkerInfo>> failed;
+    private final Memo<Boolean> hasOrphans;
 
     Candidates(ControlState state, HeartbeatTracker heartbeats) {
         this.state = state;
         this.heartbeats = heartbeats;
         this.copies = new FrozenCopies(state, heartbeats);
-this.stopping = heartbeats.watch(report -> report.stance() == Readiness.STOPPING);
-this.withWrongStore = heartbeats.watch(report -> report.store().wrong());
-this.withStoreBacklog = heartbeats.watch(report -> HeartbeatTracker.showsStoreBacklog(report) && !report.isStoreBacklogEndless());
-this.byRole = heartbeats.whileRosterStands(() -> state.members().stream().collect(Collectors.groupingBy(Member::role, Collectors.mapping(Member::term, Collectors.toList()))));
-this.active = heartbeats.whileRosterStands(() -> termsOf(Role.ACTIVE).filter(heartbeats::isAlive).toList());
-this.failed = heartbeats.whileRosterStands(() -> termsOf(Role.ACTIVE).filter(term -> !heartbeats.isAlive(term)).map(this::infoOf).toList());
-this.hasOrphans = heartbeats.whileRosterStands(() -> state.epochStates().stream().anyMatch(epochState -> epochState.isCurrent() && !heartbeats.canKeepRanges(epochState.owner())));
+        this.stopping = heartbeats.watch(report -> report.stance() == Readiness.STOPPING);
+        this.withWrongStore = heartbeats.watch(report -> report.store().wrong());
+        this.withStoreBacklog = heartbeats.watch(
+                report -> HeartbeatTracker.showsStoreBacklog(report) && !report.isStoreBacklogEndless());
+        this.byRole = heartbeats.whileRosterStands(() -> state.members().stream()
+                .collect(Collectors.groupingBy(Member::role, Collectors.mapping(Member::term, Collectors.toList()))));
+        this.active = heartbeats.whileRosterStands(
+                () -> termsOf(Role.ACTIVE).filter(heartbeats::isAlive).toList());
+        this.failed = heartbeats.whileRosterStands(() -> termsOf(Role.ACTIVE)
+                .filter(term -> !heartbeats.isAlive(term))
+                .map(this::infoOf)
+                .toList());
+        this.hasOrphans = heartbeats.whileRosterStands(() -> state.epochStates().stream()
+                .anyMatch(epochState -> epochState.isCurrent() && !heartbeats.canKeepRanges(epochState.owner())));
     }
 
     /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
@@ -72,10 +78,11 @@ this.hasOrphans = heartbeats.whileRosterStands(() -> state.epochStates().stream(
 
     /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. It cannot for a backlog that only a move would end. */
     boolean hasStoreBacklog() {
-        return withStoreBacklog.terms().stream().anyMatch(term -> heartbeats.isAlive(term) && state.member(term).role() == Role.ACTIVE);
-}
+        return withStoreBacklog.terms().stream()
+                .anyMatch(term -> heartbeats.isAlive(term) && state.member(term).role() == Role.ACTIVE);
+    }
 
-/**
+    /**
      * These spares and the workers that stay, without as many of the emptiest of those as would be too many.
      *
      * @param keysKept how many keys a worker would keep once the spares had theirs
@@ -111,13 +118,12 @@ this.hasOrphans = heartbeats.whileRosterStands(() -> state.epochStates().stream(
 
     /** See {@link Locations#choose}. */
     List<Term> choose(List<List<Term>> tiers, int wanted) {
-        
-        return Locations.choose(
-                tiers, wanted, this::infoOf, failed.get());
-}
 
-private WorkerInfo infoOf(Term term) {
-return state.member(term).admission().info();
+        return Locations.choose(tiers, wanted, this::infoOf, failed.get());
+    }
+
+    private WorkerInfo infoOf(Term term) {
+        return state.member(term).admission().info();
     }
 
     /** Those of a role other than active that could be given ranges. One that is not fit is among them only if nobody is. */
@@ -177,9 +183,9 @@ return state.member(term).admission().info();
      * ranges rather than give it more, unless none is better off.
      */
     List<Term> staying() {
-if (stopping.terms().isEmpty() && withWrongStore.terms().isEmpty() && !heartbeats.isAnyBeingReplaced()) {
-return active();
-}
+        if (stopping.terms().isEmpty() && withWrongStore.terms().isEmpty() && !heartbeats.isAnyBeingReplaced()) {
+            return active();
+        }
         List<Term> willing = active().stream()
                 .filter(term -> heartbeats.stanceOf(term) != Readiness.STOPPING)
                 .toList();
@@ -219,8 +225,7 @@ return active();
 
     /** In any role. */
     Set<Term> stopping() {
-        return stopping.terms().stream().filter(heartbeats::isAlive)
-                .collect(Collectors.toSet());
+        return stopping.terms().stream().filter(heartbeats::isAlive).collect(Collectors.toSet());
     }
 
     /** Whether every term that is not being fenced has reported to this leader. */
@@ -244,7 +249,8 @@ return active();
     }
 
     boolean hasOrphans() {
-        return hasOrphans.get(); }
+        return hasOrphans.get();
+    }
 
     int wanted() {
         return state.plan().wantedWorkers();
@@ -261,9 +267,10 @@ return active();
 
     private Stream<Member> withRole(Role role) {
         return termsOf(role).map(state::member);
-}
+    }
 
-private Stream<Term> termsOf(Role role) {
-return byRole.get().getOrDefault(role, List.of()).stream();
-}
+    /** Alive or not, oldest first. */
+    Stream<Term> termsOf(Role role) {
+        return byRole.get().getOrDefault(role, List.of()).stream();
+    }
 }

@@ -82,8 +82,9 @@ final class JoinsAndLeaves {
         List<Term> staying = candidates.staying();
         boolean allStopping = stops.isComplete(Set.copyOf(having(stopping, Role.ACTIVE)), false, context.nanos());
         boolean vacancies = staying.size() < room();
-List<Term> warm = vacancies ? candidates.idle(Role.SPARE, Readiness.WARM) : List.of();
-boolean moreComing = vacancies && !candidates.idle(Role.SPARE, Readiness.WARMING).isEmpty();
+        List<Term> warm = vacancies ? candidates.idle(Role.SPARE, Readiness.WARM) : List.of();
+        boolean moreComing =
+                vacancies && !candidates.idle(Role.SPARE, Readiness.WARMING).isEmpty();
         boolean allJoined = joins.isComplete(Set.copyOf(warm), moreComing, context.nanos());
         toldToQuitNanos.keySet().retainAll(stopping);
         if (!stopping.isEmpty() && staying.isEmpty() && anyone(1).isEmpty()) {

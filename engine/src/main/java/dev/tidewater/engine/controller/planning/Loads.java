@@ -230,9 +230,13 @@ final class Loads {
     }
 
     private Optional<Demand> demandOf(EpochState epochState) {
-        return heartbeats.reportOf(epochState.owner()).map(Report::demands).orElse(List.of()).stream()
-                .filter(demand -> demand.epoch().equals(epochState.epoch()))
-                .findFirst();
+        for (Demand demand :
+                heartbeats.reportOf(epochState.owner()).map(Report::demands).orElse(List.of())) {
+            if (demand.epoch().equals(epochState.epoch())) {
+                return Optional.of(demand);
+            }
+        }
+        return Optional.empty();
     }
 
     /** All there is to go by until workers report demand. */

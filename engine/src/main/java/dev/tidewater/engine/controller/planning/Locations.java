@@ -1,17 +1,16 @@
 package dev.tidewater.engine.controller.planning;
 
-import java.util.Queue;
-import java.util.PriorityQueue;
-import java.util.Objects;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -33,11 +32,11 @@ final class Locations {
         Comparator<WorkerInfo> fewestNeighboursFirst() {
             return Comparator.comparingInt((WorkerInfo worker) -> countOf(worker.zone(), zones))
                     .thenComparingInt(this::onHostOf);
-}
+        }
 
-int onHostOf(WorkerInfo worker) {
-return countOf(worker.host(), hosts);
-}
+        int onHostOf(WorkerInfo worker) {
+            return countOf(worker.host(), hosts);
+        }
 
         private static int countOf(Optional<String> place, Map<String, Integer> counts) {
             return place.isEmpty() ? 0 : counts.getOrDefault(place.get(), 0);
@@ -85,28 +84,35 @@ return countOf(worker.host(), hosts);
         Comparator<Candidate> bestFirst = Comparator.comparing(
                 Candidate::info, ofFailed.fewestNeighboursFirst().thenComparing(ofChosen.fewestNeighboursFirst()));
         // A choice changes the order within a zone only by its host, so each zone keeps its candidates in a heap.
-Comparator<Candidate> withinAZone = Comparator.comparingInt((Candidate it) -> ofFailed.onHostOf(it.info())).thenComparingInt(Candidate::chosenOnHost).thenComparingInt(Candidate::place);
-Map<Optional<String>, Queue<Candidate>> zones = new HashMap<>();
-for (int place = 0; place < tier.size(); place++) {
-WorkerInfo info = infoOf.apply(tier.get(place));
-zones.computeIfAbsent(info.zone(), _ -> new PriorityQueue<>(withinAZone)).add(new Candidate(tier.get(place), info, place, ofChosen.onHostOf(info)));
-}
-List<Term> some = new ArrayList<>();
-while (some.size() < count) {
-Candidate best = zones.values().stream().filter(zone -> !zone.isEmpty()).map(zone -> bestOf(zone, ofChosen)).min(bestFirst.thenComparingInt(Candidate::place)).orElseThrow();
-Objects.requireNonNull(zones.get(best.info().zone())).remove();
-ofChosen.add(best.info());
-some.add(best.term());
-}
-return some;
-}
+        Comparator<Candidate> withinAZone = Comparator.comparingInt((Candidate it) -> ofFailed.onHostOf(it.info()))
+                .thenComparingInt(Candidate::chosenOnHost)
+                .thenComparingInt(Candidate::place);
+        Map<Optional<String>, Queue<Candidate>> zones = new HashMap<>();
+        for (int place = 0; place < tier.size(); place++) {
+            WorkerInfo info = infoOf.apply(tier.get(place));
+            zones.computeIfAbsent(info.zone(), _ -> new PriorityQueue<>(withinAZone))
+                    .add(new Candidate(tier.get(place), info, place, ofChosen.onHostOf(info)));
+        }
+        List<Term> some = new ArrayList<>();
+        while (some.size() < count) {
+            Candidate best = zones.values().stream()
+                    .filter(zone -> !zone.isEmpty())
+                    .map(zone -> bestOf(zone, ofChosen))
+                    .min(bestFirst.thenComparingInt(Candidate::place))
+                    .orElseThrow();
+            Objects.requireNonNull(zones.get(best.info().zone())).remove();
+            ofChosen.add(best.info());
+            some.add(best.term());
+        }
+        return some;
+    }
 
-/** Counts only rise, so the head is the best once its own count is up to date. */
-private static Candidate bestOf(Queue<Candidate> zone, Census ofChosen) {
-while (zone.element().chosenOnHost() != ofChosen.onHostOf(zone.element().info())) {
-Candidate stale = zone.remove();
-zone.add(new Candidate(stale.term(), stale.info(), stale.place(), ofChosen.onHostOf(stale.info())));
-}
-return zone.element();
-}
+    /** Counts only rise, so the head is the best once its own count is up to date. */
+    private static Candidate bestOf(Queue<Candidate> zone, Census ofChosen) {
+        while (zone.element().chosenOnHost() != ofChosen.onHostOf(zone.element().info())) {
+            Candidate stale = zone.remove();
+            zone.add(new Candidate(stale.term(), stale.info(), stale.place(), ofChosen.onHostOf(stale.info())));
+        }
+        return zone.element();
+    }
 }

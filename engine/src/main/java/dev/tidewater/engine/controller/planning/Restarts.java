@@ -44,7 +44,7 @@ final class Restarts {
     private final Map<Term, String> ids = new HashMap<>();
 
     private long idsNotedAt = -1;
-private long heldAfterPlan = -1;
+    private long heldAfterPlan = -1;
     private long heldUntilNanos;
 
     Restarts(
@@ -112,6 +112,9 @@ private long heldAfterPlan = -1;
     /** The spares that have just come back with much of the state that other workers are still fetching from the store. */
     List<Term> returned() {
         noteIds();
+        if (candidates.termsOf(Role.SPARE).allMatch(examined::contains)) {
+            return List.of();
+        }
         List<Term> spares = candidates.fill(List.of(), Integer.MAX_VALUE, List.of(Role.SPARE));
         examined.removeIf(term -> !heartbeats.isAlive(term));
         List<Term> fresh =
@@ -134,10 +137,10 @@ private long heldAfterPlan = -1;
     }
 
     private void noteIds() {
-if (idsNotedAt == state.rosterChanges()) {
-return;
-}
-idsNotedAt = state.rosterChanges();
+        if (idsNotedAt == state.rosterChanges()) {
+            return;
+        }
+        idsNotedAt = state.rosterChanges();
         state.members().forEach(member -> ids.put(member.term(), member.id()));
         if (ids.size() > state.members().size() && !candidates.hasOrphans()) {
             ids.keySet().retainAll(state.members().stream().map(Member::term).collect(Collectors.toSet()));

@@ -1,14 +1,13 @@
 package dev.tidewater.engine.controller.remedies;
 
-import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
-import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
@@ -59,7 +58,7 @@ public final class GrowthFollower {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
-private final ReportWatch withSightings;
+    private final ReportWatch withSightings;
     private final Planning planning;
     private final GrowthCompletion completion;
     private final GrowthCuts cuts;
@@ -70,7 +69,7 @@ private final ReportWatch withSightings;
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
-this.withSightings = heartbeats.watchRanges(range -> !range.sightings().isEmpty());
+        this.withSightings = heartbeats.watchRanges(range -> !range.sightings().isEmpty());
         this.planning = planning;
         this.completion = new GrowthCompletion(context, heartbeats);
         this.cuts = new GrowthCuts(context);
@@ -356,7 +355,9 @@ this.withSightings = heartbeats.watchRanges(range -> !range.sightings().isEmpty(
     /** Those of numbers that the job does not read by yet. */
     private Map<Integer, List<GrowthSighting>> sightingsByStage() {
         Map<Integer, List<GrowthSighting>> found = new TreeMap<>();
-        for (Report report : withSightings.reports()) { for (RangeStatus range : report.ranges()) { for (GrowthSighting sighting : range.sightings()) {
+        for (Report report : withSightings.reports()) {
+            for (RangeStatus range : report.ranges()) {
+                for (GrowthSighting sighting : range.sightings()) {
                     int stage = state.layout().stageOf(range.range().partition());
                     if (sighting.partitions() > inputOf(stage).topicPartitions() && state.isCurrent(range.epoch())) {
                         found.computeIfAbsent(stage, _ -> new ArrayList<>()).add(sighting);

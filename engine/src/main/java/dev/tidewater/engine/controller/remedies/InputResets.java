@@ -1,12 +1,11 @@
 package dev.tidewater.engine.controller.remedies;
 
-import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
-import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
@@ -39,14 +38,15 @@ final class InputResets {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
-private final ReportWatch truncated;
+    private final ReportWatch truncated;
     private final Planning planning;
 
     InputResets(LeaderContext context, HeartbeatTracker heartbeats, Planning planning) {
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
-this.truncated = heartbeats.watchRanges(range -> range.bySource().stream().anyMatch(source -> source.reading() == RangeStatus.Reading.TRUNCATED));
+        this.truncated = heartbeats.watchRanges(range ->
+                range.bySource().stream().anyMatch(source -> source.reading() == RangeStatus.Reading.TRUNCATED));
         this.planning = planning;
     }
 
@@ -67,7 +67,10 @@ this.truncated = heartbeats.watchRanges(range -> range.bySource().stream().anyMa
     /** The partitions, as the job numbers them, that some owner finds truncated. */
     Set<Integer> reportedTruncated() {
         Set<Integer> partitions = new TreeSet<>();
-        for (Report report : truncated.reports()) { for (RangeStatus range : report.ranges()) { for (SourceStatus source : range.bySource()) { if (source.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
+        for (Report report : truncated.reports()) {
+            for (RangeStatus range : report.ranges()) {
+                for (SourceStatus source : range.bySource()) {
+                    if (source.reading() == RangeStatus.Reading.TRUNCATED && state.isCurrent(range.epoch())) {
                         partitions.add(source.partition());
                     }
                 }

@@ -1,12 +1,12 @@
 package dev.tidewater.engine.controller.remedies;
 
-import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.LoggedTails;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.ClosingTerms;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
@@ -41,7 +41,7 @@ final class OutputResumer {
 
     private final LeaderContext context;
     private final HeartbeatTracker heartbeats;
-private final ReportWatch doubting;
+    private final ReportWatch doubting;
     private final ClosingTerms closingTerms;
     private final JournalReplacer journalReplacer;
 
@@ -53,7 +53,7 @@ private final ReportWatch doubting;
         this.journalReplacer = journalReplacer;
         this.context = context;
         this.heartbeats = heartbeats;
-this.doubting = heartbeats.watch(report -> !report.outputDoubts().isEmpty());
+        this.doubting = heartbeats.watch(report -> !report.outputDoubts().isEmpty());
         this.closingTerms = closingTerms;
     }
 
@@ -100,7 +100,10 @@ this.doubting = heartbeats.watch(report -> !report.outputDoubts().isEmpty());
     }
 
     List<Blocked> findAll() {
-        Stream<Blocked> open = Stream.concat(doubting.terms().stream(), closingTerms.open().stream()).distinct().sorted().map(context.state()::member)
+        Stream<Blocked> open = Stream.concat(doubting.terms().stream(), closingTerms.open().stream())
+                .distinct()
+                .sorted()
+                .map(context.state()::member)
                 .flatMap(member -> doubtsOf(member).stream().map(doubt -> new Blocked(member.admission(), doubt)));
         Stream<Blocked> ended = context.state().outputs().unfinished().stream()
                 .flatMap(left -> closingTerms.doubtsOf(left.term(), left.resumptions()).stream()

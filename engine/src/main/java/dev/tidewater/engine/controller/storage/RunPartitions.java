@@ -1,6 +1,9 @@
 package dev.tidewater.engine.controller.storage;
 
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.sst.SstView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,18 +21,25 @@ public final class RunPartitions {
 
     private final Map<String, Integer> byName = new HashMap<>();
 
-    private boolean isNeeded = true;
+    private final Map<Epoch, List<SstView>> noted = new HashMap<>();
+
+    /** Whether the last sweep had an unheard epoch. */
+    private boolean isNeeded;
 
     public void onReport(Report report) {
         if (isNeeded) {
-            report.restatement()
-                    .checkpoints()
-                    .forEach(checkpoint -> checkpoint
-                            .layers()
-                            .forEach(layer -> byName.merge(
-                                    layer.run().name(),
-                                    checkpoint.range().partition(),
-                                    (one, other) -> one.equals(other) ? one : SEVERAL)));
+            report.restatement().checkpoints().forEach(this::note);
+        }
+    }
+
+    private void note(Checkpoint checkpoint) {
+        if (!checkpoint.layers().equals(noted.put(checkpoint.epoch(), checkpoint.layers()))) {
+            checkpoint
+                    .layers()
+                    .forEach(layer -> byName.merge(
+                            layer.run().name(),
+                            checkpoint.range().partition(),
+                            (one, other) -> one.equals(other) ? one : SEVERAL));
         }
     }
 
@@ -37,6 +47,7 @@ public final class RunPartitions {
         isNeeded = !roots.areComplete();
         if (!isNeeded) {
             byName.clear();
+            noted.clear();
         }
     }
 

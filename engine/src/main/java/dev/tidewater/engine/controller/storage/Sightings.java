@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** What one listing says of the roots that have a {@link WayBack}. Each is judged alone, so that one lost run holds up no other range. */
 record Sightings(Map<Epoch, Checkpoint> seen, Set<Epoch> strayed) {
-    
+
     static Sightings of(List<Checkpoint> roots, Predicate<SstFile> isListed) {
         Sightings sightings = new Sightings(new HashMap<>(), new HashSet<>());
         for (Checkpoint root : roots) {
@@ -37,11 +37,11 @@ record Sightings(Map<Epoch, Checkpoint> seen, Set<Epoch> strayed) {
     }
 
     /** It proves nothing to find a run there. */
-Sightings inAStoreThatMayBeACopy() {
-return new Sightings(Map.of(), strayed);
-}
+    Sightings inAStoreThatMayBeACopy() {
+        return new Sightings(Map.of(), strayed);
+    }
 
-List<Checkpoint> seenOf(List<Epoch> epochs) {
+    List<Checkpoint> seenOf(List<Epoch> epochs) {
         return epochs.stream().filter(seen::containsKey).map(seen::get).toList();
     }
 

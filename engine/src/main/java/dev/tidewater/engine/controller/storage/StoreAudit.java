@@ -54,13 +54,14 @@ public final class StoreAudit {
     private record Loss(SstFile run, Range range, Optional<Long> inStore) {}
 
     /**
- * A listing, compared with the roots. There may be a hundred thousand runs, so that is done off the engine's thread.
- *
- * @param others the objects that no root names
- */
-private record Comparison(SortedMap<String, Long> others, List<Loss> ofRoots, List<Loss> ofParts, Sightings sightings) {}
+     * A listing, compared with the roots. There may be a hundred thousand runs, so that is done off the engine's thread.
+     *
+     * @param others the objects that no root names
+     */
+    private record Comparison(
+            SortedMap<String, Long> others, List<Loss> ofRoots, List<Loss> ofParts, Sightings sightings) {}
 
-private final LeaderContext context;
+    private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
     private final StoreGuard guard;
@@ -115,29 +116,33 @@ private final LeaderContext context;
                         .anyMatch(layer -> origin.owns(layer.run())));
         Optional<ControlCopies.Stored> copy = copies.stored();
         ObjectStore store = context.ports().store();
-        Predicate<SstFile> listed = run -> run.name().startsWith(prefix) || borrowed.filter(id -> id.owns(run)).isPresent();
-Tasks.Task<Comparison> listing = () -> {
+        Predicate<SstFile> listed = run -> run.name().startsWith(prefix)
+                || borrowed.filter(id -> id.owns(run)).isPresent();
+        Tasks.Task<Comparison> listing = () -> {
             SortedMap<String, Long> objects = new TreeMap<>(store.sizes(prefix));
             if (borrowed.isPresent()) {
                 objects.putAll(new Catalog(store).objectsOf(borrowed.get()));
             }
             List<Loss> ofRoots = lossesOf(needed, objects, listed);
-List<Loss> ofParts = lossesOf(parts, objects, listed);
-Sightings sightings = Sightings.of(roots, run -> !listed.test(run) || isIn(objects, run));
-needed.forEach(root -> root.layers().forEach(layer -> objects.remove(layer.run().name())));
-return new Comparison(objects, ofRoots, ofParts, sightings);
-};
+            List<Loss> ofParts = lossesOf(parts, objects, listed);
+            Sightings sightings = Sightings.of(roots, run -> !listed.test(run) || isIn(objects, run));
+            needed.forEach(root ->
+                    root.layers().forEach(layer -> objects.remove(layer.run().name())));
+            return new Comparison(objects, ofRoots, ofParts, sightings);
+        };
         context.ports().tasks().submit(Tasks.Kind.UPKEEP, listing, result -> {
             listingFailure =
                     result instanceof Result.Failed<?> failed ? Optional.of(failed.detail()) : Optional.empty();
-            if (!(result instanceof Result.Ok<Comparison>(Comparison comparison)) || marker.filter(it -> it.isMetBy(comparison.others().keySet())).isEmpty()) {
+            if (!(result instanceof Result.Ok<Comparison>(Comparison comparison))
+                    || marker.filter(it -> it.isMetBy(comparison.others().keySet()))
+                            .isEmpty()) {
                 then.accept(Optional.empty());
                 return;
             }
             SortedMap<String, Long> objects = comparison.others();
-copies.audit(copy, objects);
-List<Loss> found = comparison.ofRoots();
-if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
+            copies.audit(copy, objects);
+            List<Loss> found = comparison.ofRoots();
+            if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
                     .isPresent()) {
                 audience.forEach(member -> context.exchange()
                         .send(
@@ -146,7 +151,8 @@ if (borrowed.filter(id -> Catalog.asksToDetach(id, objects.keySet()))
             }
             borrowed.ifPresent(id -> renewClaim(id, marker.orElseThrow().generation(), objects.keySet()));
             boolean shared = guard.isShared();
-            Sightings sightings = shared ? comparison.sightings() : comparison.sightings().inAStoreThatMayBeACopy();
+            Sightings sightings =
+                    shared ? comparison.sightings() : comparison.sightings().inAStoreThatMayBeACopy();
             // A deposed leader's roots are old. It would miss real losses, and take what its successor has collected
             // for lost.
             context.decisions().whenConfirmed(() -> {

@@ -1,7 +1,5 @@
 package dev.tidewater.engine.worker.commit;
 
-import java.util.function.IntToLongFunction;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Partitioner;
@@ -14,6 +12,7 @@ import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Settings;
@@ -27,8 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -274,20 +273,20 @@ public final class CommitDraft {
     /** Where the outputs of all sealed commits end. */
     List<JournalRecord.OutputEnds> outputEnds() {
         return written.stream().map(this::endsOf).toList();
-}
+    }
 
-private JournalRecord.OutputEnds endsOf(OutputTopic known) {
-@Nullable OutputBuffer[] buffers = topic(known.name()).buffers();
-IntToLongFunction sequences = index -> {
-OutputBuffer buffer = buffers[index];
-return buffer == null ? 0 : buffer.nextSequence();
-};
-return features.has(Feature.PACKED_ENDS)
-? JournalRecord.OutputEnds.packed(known.name(), known.partitions(), sequences, known::floorOf)
-: JournalRecord.OutputEnds.listed(known.name(), known.partitions(), sequences, known::floorOf);
-}
+    private JournalRecord.OutputEnds endsOf(OutputTopic known) {
+        @Nullable OutputBuffer[] buffers = topic(known.name()).buffers();
+        IntToLongFunction sequences = index -> {
+            OutputBuffer buffer = buffers[index];
+            return buffer == null ? 0 : buffer.nextSequence();
+        };
+        return features.has(Feature.PACKED_ENDS)
+                ? JournalRecord.OutputEnds.packed(known.name(), known.partitions(), sequences, known::floorOf)
+                : JournalRecord.OutputEnds.listed(known.name(), known.partitions(), sequences, known::floorOf);
+    }
 
-/** Whether no upsert in the output's topic can pass a record of the same key, this one included. */
+    /** Whether no upsert in the output's topic can pass a record of the same key, this one included. */
     private boolean keysAreOwn(int output, byte[] key, byte[] eventKey) {
         int topic = topicOfOutput.get(output).id();
         if (Arrays.equals(key, eventKey)) {

@@ -97,6 +97,7 @@ public final class Cluster {
     private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
     private Site site = Site.UNNAMED;
     private int breakages;
+    private boolean reportsRarely;
 
     public Cluster(World world, Scenario scenario) {
         this(world, scenario, broken -> ledger(scenario, broken));
@@ -237,7 +238,19 @@ public final class Cluster {
     }
 
     private Network overheard(Machine controller, Network endpoint) {
-        return new Wiretap(endpoint, message -> eavesdroppers.forEach(it -> it.accept(controller, message)));
+        return new Wiretap(
+                endpoint,
+                message -> eavesdroppers.forEach(it -> it.accept(controller, message)),
+                this::asInALargeFleet);
+    }
+
+    /** From now on workers are told to send the pulses that otherwise only hundreds of them would. */
+    public void reportAsInALargeFleet() {
+        reportsRarely = true;
+    }
+
+    private Message asInALargeFleet(Message message) {
+        return reportsRarely && message instanceof Message.Unchanged answer ? answer.withPulsesPerReport(3) : message;
     }
 
     /** Refusals are taken from the wire, since a worker that has been admitted before leaves as if it had been released. */

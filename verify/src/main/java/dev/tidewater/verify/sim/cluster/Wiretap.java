@@ -5,13 +5,20 @@ import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.protocol.Message;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
-/** A process's network, which shows an observer all that it sends and hears. Some moments are in no log. */
-public record Wiretap(Network network, Consumer<Message> observer) implements Network {
+/** A process's network, which shows an observer all that it sends and hears. Some moments are in no log. An editor may change what it sends. */
+public record Wiretap(Network network, Consumer<Message> observer, UnaryOperator<Message> editor) implements Network {
+    public Wiretap(Network network, Consumer<Message> observer) {
+        this(network, observer, UnaryOperator.identity());
+    }
+
     @Override
     public void send(Address peer, Lane lane, byte[] message) {
-        network.send(peer, lane, message);
-        observer.accept(Message.FORMAT.decode(message));
+        Message sent = Message.FORMAT.decode(message);
+        Message edited = editor.apply(sent);
+        network.send(peer, lane, edited.equals(sent) ? message : Message.FORMAT.encode(edited));
+        observer.accept(edited);
     }
 
     @Override
