@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A store whose uploads fail unless they went to the job's own, and which deletes nothing from any other. Reads need no
@@ -40,6 +41,7 @@ final class GuardedStore implements ObjectStore {
     private final ObjectStore store;
     private final PlaceWatch place;
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
+    private final AtomicLong answers = new AtomicLong();
     private volatile Optional<StoreMarker> expected = Optional.empty();
     private volatile Optional<String> mismatch = Optional.empty();
 
@@ -53,7 +55,7 @@ final class GuardedStore implements ObjectStore {
 
     GuardedStore(ObjectStore store) {
         this.store = store;
-        this.place = new PlaceWatch(store);
+        this.place = new PlaceWatch(this);
     }
 
     Optional<StoreMarker> expected() {
@@ -100,6 +102,11 @@ final class GuardedStore implements ObjectStore {
     /** Why the store was not the job's when it last answered, if it was not. */
     Optional<String> mismatch() {
         return mismatch;
+    }
+
+    /** How many requests the store has answered. */
+    long answers() {
+        return answers.get();
     }
 
     Collection<Call> calls() {
@@ -227,17 +234,17 @@ final class GuardedStore implements ObjectStore {
 
     @Override
     public SortedMap<String, Long> sizes(String prefix) throws IOException {
-        return store.sizes(prefix);
+        return answered(store.sizes(prefix));
     }
 
     @Override
     public OptionalLong size(String name) throws IOException {
-        return store.size(name);
+        return answered(store.size(name));
     }
 
     @Override
     public OptionalLong writtenMillis(String name) throws IOException {
-        return store.writtenMillis(name);
+        return answered(store.writtenMillis(name));
     }
 
     @Override
@@ -250,11 +257,16 @@ final class GuardedStore implements ObjectStore {
         return store.location();
     }
 
+    private <T> T answered(T answer) {
+        answers.incrementAndGet();
+        return answer;
+    }
+
     private <T> T track(String what, long bytes, Tasks.Task<T> work) throws IOException {
         Call call = new Call(what, bytes);
         calls.add(call);
         try {
-            return work.run();
+            return answered(work.run());
         } finally {
             calls.remove(call);
         }

@@ -37,6 +37,10 @@ public final class StoreGuard {
     private long probedNanos;
     private long tickedNanos;
     private long answeredNanos = Long.MIN_VALUE;
+    private long answers;
+
+    /** When it last saw that some request had been answered. A probe is several, one after another. */
+    private long heardNanos = Long.MIN_VALUE;
 
     private StoreGuard(Ports outer, Settings settings, Runnable onProbed) {
         this.store = new GuardedStore(outer.store());
@@ -114,7 +118,7 @@ public final class StoreGuard {
     public boolean isUnreachable() {
         return store.mismatch().isEmpty()
                 && (failure.isPresent()
-                        || (delay.isPresent() && isProbeOverdue(ports.loop().nanos())));
+                        || (delay.isPresent() && isSilent(ports.loop().nanos())));
     }
 
     /** Whether the store fails, hangs or is slow. */
@@ -139,8 +143,16 @@ public final class StoreGuard {
                         > TIMEOUTS_PER_CALL * settings.failureTimeout().toNanos();
     }
 
+    private boolean isSilent(long now) {
+        return isProbeOverdue(now)
+                && heardNanos
+                        < now - TIMEOUTS_PER_CALL * settings.failureTimeout().toNanos();
+    }
+
     private void tick() {
         long now = ports.loop().nanos();
+        heardNanos = store.answers() == answers ? heardNanos : now;
+        answers = store.answers();
         Duration interval = settings.heartbeatInterval();
         // If this process was paused, so were its calls.
         if (now - tickedNanos < 2 * interval.toNanos()) {
@@ -174,7 +186,13 @@ public final class StoreGuard {
                 slow = Optional.of("is slow or hangs: " + call.what + " is overdue");
             }
         }
-        return isProbeOverdue(now) ? Optional.of("does not answer") : slow;
+        if (isProbeOverdue(now)) {
+            return Optional.of(
+                    isSilent(now)
+                            ? "does not answer"
+                            : "is slow: it answers, but the look for the job's marker is overdue");
+        }
+        return slow;
     }
 
     private void probe() {
