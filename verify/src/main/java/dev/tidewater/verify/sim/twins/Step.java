@@ -31,7 +31,9 @@ public enum Step {
     /** A function that reads and writes a value and a map, which both have a time to live in event time. */
     EXPIRING_STATE,
     /** A function that passes its records on, and reports a key that falls silent by a timer in processing time. */
-    WATCHDOG;
+    WATCHDOG,
+    /** A function that passes each record on at once, and again by a timer in event time. Only a recipe that is drawn for it has it. */
+    REMINDER;
 
     static final String NO_ROW = "none";
     static final Duration WINDOW = Duration.ofSeconds(2);
@@ -39,6 +41,8 @@ public enum Step {
     static final Duration GAP = Duration.ofMillis(600);
     static final Duration LIFETIME = Duration.ofMillis(1_500);
     static final Duration SILENCE = Duration.ofSeconds(2);
+
+    private static final String AGAIN = "@again";
 
     boolean givesUpdates() {
         return this == UPDATING_WINDOW || this == ERASED_WINDOW || this == UNMERGED_WINDOW;
@@ -62,6 +66,10 @@ public enum Step {
         };
     }
 
+    boolean holdsEveryRecord() {
+        return waitsForTheWatermark() && this != REMINDER;
+    }
+
     static String newKeyOf(String text) {
         return "k" + amountOf(text) % 5;
     }
@@ -77,6 +85,14 @@ public enum Step {
     /** Its result depends on the order of all the key's records. */
     static String reduced(String soFar, String text) {
         return text + "^" + amountOf(soFar);
+    }
+
+    static String reminded(String text) {
+        return text + AGAIN;
+    }
+
+    static boolean isReminder(String text) {
+        return text.contains(AGAIN);
     }
 
     static String flagged(String text, boolean isLate) {

@@ -77,7 +77,7 @@ public final class Twin {
         this.cluster = new Cluster(world, scenario, _ -> build.job());
         this.operator = new Operator(world, scenario, cluster, Optional::empty);
         this.patience = Patience.forSavepoints(world, cluster);
-        cluster.deployEach(machine -> installed.computeIfAbsent(machine, _ -> build), this::onRefusal);
+        cluster.deployEach(this::onStart, this::onRefusal);
         cluster.kafka().observe((partition, _, entry) -> collect(partition, entry));
         if (recipe.goesByArrival()) {
             cluster.kafka().observe(new TickChecker(cluster));
@@ -288,6 +288,11 @@ public final class Twin {
         return new Cluster.Build(next.job(), String.valueOf(next.version()), _ -> {}, next.ordersAfter(earlier));
     }
 
+    private Cluster.Build onStart(Machine machine) {
+        history.noteNodeStart(nowMillis());
+        return installed.computeIfAbsent(machine, _ -> build);
+    }
+
     private void onRefusal(String version, String why) {
         if (Integer.parseInt(version) > graph.version()) {
             throw new Violation("P18", "graph " + version + " was refused: " + why);
@@ -310,7 +315,7 @@ public final class Twin {
         if (List.of(Graph.RESULTS.topic(), Graph.ECHOES.topic(), Graph.LATE).contains(topic)) {
             observed.answers().add(topic, textOf(entry.key()), textOf(entry.value()));
         } else if (topic.equals(Graph.CHOICES.topic())) {
-            observed.choices().add(textOf(entry.key()), textOf(entry.value()));
+            observed.choices().add(textOf(entry.key()), textOf(entry.value()), nowMillis());
         } else if (topic.equals(Graph.SILENCES.topic())) {
             observed.silences().add(textOf(entry.key()), textOf(entry.value()), nowMillis());
         }
