@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyState;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -23,6 +27,7 @@ final class ModelEpoch implements PageSource {
     final StateMemory memory;
     final StateBackend backend;
     int loads;
+    boolean isClosed;
 
     private final Random random;
     private final CallState call;
@@ -42,9 +47,45 @@ final class ModelEpoch implements PageSource {
     /** A later epoch of the same keys, whose source has all that this one has applied. */
     ModelEpoch successorIn(StateMemory itsMemory) {
         ModelEpoch next = new ModelEpoch(itsMemory, random.nextLong());
-        written.forEach((key, cells) -> next.written.put(key, new TreeMap<>(cells)));
-        next.flush();
+        next.startFrom(this, Slice.ALL);
         return next;
+    }
+
+    /** Gives its source what an earlier epoch has applied to the keys of a slice. */
+    void startFrom(ModelEpoch earlier, Slice slice) {
+        earlier.written.forEach((key, cells) -> {
+            if (slice.contains(Keys.hash(Codecs.STRING.encode(key)))) {
+                written.put(key, new TreeMap<>(cells));
+            }
+        });
+        flush();
+    }
+
+    void close() {
+        backend.freeze();
+        backend.close();
+        isClosed = true;
+    }
+
+    /** Passes on what the last call would like to have loaded. */
+    void prefetch(String key) {
+        backend.prefetch(open(key), call.prefetches());
+    }
+
+    /** Checks that each page has exactly the cells that have been applied between its bounds. */
+    void assertHas(byte[] key, List<Page> pages) {
+        TreeMap<byte[], byte[]> cells = cellsOf(written, Codecs.STRING.decode(key, 0, key.length));
+        HexFormat hex = HexFormat.of();
+        for (Page page : pages) {
+            List<String> found = new ArrayList<>();
+            for (CellReader cell = new CellReader().reset(page.cells()); cell.next(); ) {
+                found.add(hex.formatHex(cell.copyName()) + hex.formatHex(cell.array(), cell.valueStart(), cell.end()));
+            }
+            assertThat(found)
+                    .isEqualTo(cells.subMap(page.from(), page.until()).entrySet().stream()
+                            .map(cell -> hex.formatHex(cell.getKey()) + hex.formatHex(cell.getValue()))
+                            .toList());
+        }
     }
 
     KeyHandle open(String key) {

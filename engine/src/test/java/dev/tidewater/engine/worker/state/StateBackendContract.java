@@ -2,11 +2,10 @@ package dev.tidewater.engine.worker.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.CopyingCodec;
-import dev.tidewater.api.KeyState;
-import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
@@ -17,109 +16,43 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** What every {@link StateBackend} promises. It uses only the interfaces of this package, so a backend passes it by extending it. */
 public abstract class StateBackendContract {
     private static final ValueSpec<String> VALUE = new ValueSpec<>("value", Codecs.STRING);
     private static final MapSpec<Long, String> MAP = new MapSpec<>("map", Codecs.LONG, Codecs.STRING);
-    private static final ListSpec<String> LIST = new ListSpec<>("list", Codecs.STRING);
 
     /** Room for a few small keys. */
     private static final long TINY = 2_000;
 
     private static final long AMPLE = 1 << 30;
 
+    private static final List<Long> BUDGETS = List.of(TINY, 20_000L, 60_000L, 200_000L, AMPLE);
+
     protected abstract StateMemory newMemory(long budgetBytes);
 
-    /** What one key's state must be. */
-    private static final class Expected {
-        @Nullable
-        String value;
-
-        final TreeMap<Long, String> map = new TreeMap<>();
-        final List<String> list = new ArrayList<>();
-
-        void change(KeyState state, Random random) {
-            String text = "x".repeat(random.nextInt(20)) + random.nextInt();
-            long at = random.nextInt(60);
-            switch (random.nextInt(12)) {
-                case 0 -> {
-                    state.state(VALUE).set(text);
-                    value = text;
-                }
-                case 1 -> {
-                    state.state(VALUE).clear();
-                    value = null;
-                }
-                case 2 -> {
-                    state.state(MAP).remove(at);
-                    map.remove(at);
-                }
-                case 3 -> {
-                    state.state(LIST).add(text);
-                    list.add(text);
-                }
-                case 4 -> clearSometimes(state, random);
-                case 5 -> assertThat(state.state(MAP).get(at)).isEqualTo(map.get(at));
-                case 6 -> assertIsIn(state);
-                default -> {
-                    state.state(MAP).put(at, text);
-                    map.put(at, text);
-                }
-            }
-        }
-
-        private void clearSometimes(KeyState state, Random random) {
-            if (random.nextInt(10) == 0) {
-                state.state(MAP).clear();
-                map.clear();
-                state.state(LIST).clear();
-                list.clear();
-            }
-        }
-
-        boolean assertIsIn(KeyState state) {
-            assertThat(state.state(VALUE).get()).isEqualTo(value);
-            assertThat(state.state(MAP).entries()).containsExactlyElementsOf(map.entrySet());
-            assertThat(state.state(LIST).get()).isEqualTo(list);
-            return true;
-        }
+    static Stream<Arguments> seedsAndBudgets() {
+        return LongStream.range(0, Long.getLong("contract.seeds", 15))
+                .mapToObj(seed -> arguments(seed, BUDGETS.get((int) (seed % BUDGETS.size()))));
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 2000", "2, 2000", "3, 20000", "4, 20000", "5, 200000", "6, 1000000000"})
-    void everyReadSeesTheLatestWriteThroughEvictionsFlushesAndMoves(long seed, long budgetBytes) {
-        Random random = new Random(seed);
-        ModelEpoch epoch = new ModelEpoch(newMemory(budgetBytes), seed);
-        Map<String, Expected> keys = new HashMap<>();
+    @MethodSource("seedsAndBudgets")
+    void everyReadSeesTheLatestWriteThroughEvictionsFlushesSplitsMergesAndMoves(long seed, long budgetBytes) {
+        RandomRanges ranges = new RandomRanges(seed, () -> newMemory(budgetBytes));
         for (int event = 0; event < 6_000; event++) {
-            String key = "key " + random.nextInt(1 + random.nextInt(40));
-            Expected expected = keys.computeIfAbsent(key, _ -> new Expected());
-            epoch.write(key, state -> IntStream.range(0, 3).forEach(_ -> expected.change(state, random)));
-            String ahead = "key " + random.nextInt(40);
-            epoch.backend.load(epoch.open(ahead), allOf(MAP, ahead), () -> {});
-            epoch.memory.sweep();
-            if (random.nextInt(50) == 0) {
-                epoch.flush();
-            }
-            if (event % 1_000 == 999) {
-                epoch = moveOn(epoch, random.nextBoolean() ? epoch.memory : newMemory(budgetBytes));
-            }
+            ranges.step();
         }
-        for (Map.Entry<String, Expected> key : keys.entrySet()) {
-            epoch.read(key.getKey(), key.getValue()::assertIsIn);
-        }
+        ranges.checkAllAndClose();
     }
 
     @Test
@@ -350,20 +283,6 @@ public abstract class StateBackendContract {
         public int maxBytes() {
             return 64;
         }
-    }
-
-    /** In the same memory the heir takes the old backend up in place, and otherwise it is sent an export. */
-    private static ModelEpoch moveOn(ModelEpoch old, StateMemory memory) {
-        old.backend.freeze();
-        ModelEpoch heir = old.successorIn(memory);
-        if (memory.equals(old.memory)) {
-            heir.backend.takeUp(old.backend, _ -> true);
-        } else {
-            exportOf(old, Slice.ALL).forEach(heir.backend::inherit);
-        }
-        old.backend.close();
-        heir.backend.drainClosed(16);
-        return heir;
     }
 
     private ModelEpoch storedWith(String key, String value) {
