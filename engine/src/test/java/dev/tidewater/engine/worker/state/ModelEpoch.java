@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.KeyState;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -41,7 +42,7 @@ final class ModelEpoch implements PageSource {
         this.memory = memory;
         this.random = new Random(seed);
         this.backend = memory.newBackend(this);
-        this.call = memory.newCalls().newCall(this::await, () -> {}, _ -> {});
+        this.call = memory.newCalls().newCall(this::await, () -> {}, _ -> {}, KeySpelling.CANONICAL);
     }
 
     /** A later epoch of the same keys, whose source has all that this one has applied. */
