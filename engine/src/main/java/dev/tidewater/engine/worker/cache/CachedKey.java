@@ -36,6 +36,9 @@ public final class CachedKey implements KeyHandle {
 
     private boolean retained;
 
+    /** Once it has left its table, the key's next handle is another object, and nobody would find a write to this one. */
+    private boolean isEvicted;
+
     /** Whether it has had pages {@linkplain CachedPage#isOnTheWay on its way}. */
     boolean walks;
 
@@ -95,7 +98,18 @@ public final class CachedKey implements KeyHandle {
 
     @Override
     public void hold(@Nullable Unencoded<?> value) {
+        requireNotEvicted();
         held = value;
+    }
+
+    void onEvicted() {
+        isEvicted = true;
+    }
+
+    void requireNotEvicted() {
+        if (isEvicted) {
+            throw new IllegalStateException("the handle of a key was used after the key had been evicted");
+        }
     }
 
     boolean isIn(CacheShare ofRange) {
@@ -104,6 +118,7 @@ public final class CachedKey implements KeyHandle {
 
     @Override
     public void setRetained(boolean isRetained) {
+        requireNotEvicted();
         retained = isRetained;
         if (!isRetained) {
             dropBulk();

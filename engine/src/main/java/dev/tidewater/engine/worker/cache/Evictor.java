@@ -207,6 +207,7 @@ final class Evictor {
             key.flatten();
             share.account(-key.footprint());
             table.removeAt(hand);
+            key.onEvicted();
         }
     }
 

@@ -449,6 +449,7 @@ public final class RangeCache implements StateBackend {
 
     private CachedKey own(KeyHandle handle) {
         if (handle instanceof CachedKey key && key.isIn(share)) {
+            key.requireNotEvicted();
             return key;
         }
         throw new IllegalStateException("a key of one epoch was used with the state of another");

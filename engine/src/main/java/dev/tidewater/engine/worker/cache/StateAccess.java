@@ -112,6 +112,7 @@ public final class StateAccess implements CallState {
     @Override
     public void begin(KeyHandle newKey, @Nullable Pins newPins, boolean hot) {
         key = (CachedKey) newKey;
+        key.requireNotEvicted();
         pins = (PinnedPages) newPins;
         lastAbsent = null;
         keyIsHot = hot;

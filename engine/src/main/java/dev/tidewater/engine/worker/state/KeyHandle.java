@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * One key of one {@link StateBackend}.
  *
  * <p>A handle is good until the next {@linkplain StateMemory#sweep sweep}, and beyond that for as long as its key is retained, is loading or
- * holds a value. Meanwhile, opening the key gives the same object. After that only {@link #bytes} and {@link #hash} may be used.
+ * holds a value. Meanwhile, opening the key gives the same object. After that only {@link #bytes} and {@link #hash} may be used: a read,
+ * a write or a load through the handle of an evicted key throws.
  */
 public interface KeyHandle {
     /** Nobody changes the array, so it may be kept. */

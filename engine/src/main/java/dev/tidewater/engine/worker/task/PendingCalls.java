@@ -208,7 +208,8 @@ final class PendingCalls {
                 pending.key.share.release(pending.key.cached);
             }
             recordKeyOf(pending.work).ifPresent(recordKeys::remove);
-            pending.key.cached.setRetained(false);
+            // The calls of a stage with no state all share one handle.
+            pending.key.cached.setRetained(!isKeyed && !isEmpty());
             pending.key.setRehearsal(null);
         }
     }

@@ -116,6 +116,10 @@ final class ModelEpoch implements PageSource {
         return result;
     }
 
+    void begin(KeyHandle key) {
+        call.begin(key, null, false);
+    }
+
     WriteSet lastWrites() {
         return call.writes();
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -261,6 +262,23 @@ public abstract class StateBackendContract {
 
         assertThatThrownBy(() -> other.backend.apply(one.open("a"), new WriteSet(), 9))
                 .isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void theHandleOfAnEvictedKeyIsRefusedEvenWhenTheKeyIsBack() {
+        ModelEpoch epoch = storedWith("a", "stored").successorIn(newMemory(1));
+        KeyHandle stale = epoch.open("a");
+        epoch.sweepHard();
+        set(epoch, "a", "new");
+
+        List<ThrowingCallable> uses = List.of(
+                () -> epoch.backend.apply(stale, new WriteSet(), 9),
+                () -> epoch.backend.load(stale, allOf(VALUE, "a"), () -> {}),
+                () -> epoch.begin(stale),
+                () -> stale.setRetained(true));
+
+        uses.forEach(use -> assertThatThrownBy(use).hasMessageContaining("evicted"));
+        assertThat(valueOf(epoch, "a")).isEqualTo("new");
     }
 
     private static final class CopiedText implements CopyingCodec<String> {
