@@ -113,7 +113,8 @@ final class ExpectedState {
                 state.state(NUMBERED).removeRange(at, until);
                 numbered.subMap(at, until).clear();
             }
-            case 2 -> assertScans(state.state(NUMBERED).scan(at, until), numbered.subMap(at, true, until, false), random);
+            case 2 ->
+                assertScans(state.state(NUMBERED).scan(at, until), numbered.subMap(at, true, until, false), random);
             case 3, 4 -> assertThat(state.state(NUMBERED).get(at)).isEqualTo(numbered.get(at));
             default -> {
                 String text = someText(random);
@@ -170,7 +171,8 @@ final class ExpectedState {
         }
     }
 
-    private static <K> void assertScans(Scan<Map.Entry<K, String>> scan, NavigableMap<K, String> expected, Random random) {
+    private static <K> void assertScans(
+            Scan<Map.Entry<K, String>> scan, NavigableMap<K, String> expected, Random random) {
         boolean descends = random.nextBoolean();
         int limit = 1 + random.nextInt(20);
         assertThat((descends ? scan.descending() : scan).limit(limit).stream().toList())

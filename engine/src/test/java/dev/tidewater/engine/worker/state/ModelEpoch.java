@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelEpoch implements PageSource {
     final StateMemory memory;
     final StateBackend backend;
+    final SavedSet saved = new SavedSet(512);
     int loads;
     boolean isClosed;
 
@@ -57,6 +58,9 @@ final class ModelEpoch implements PageSource {
         earlier.written.forEach((key, cells) -> {
             if (slice.contains(Keys.hash(Codecs.STRING.encode(key)))) {
                 written.put(key, new TreeMap<>(cells));
+                WriteSet all = new WriteSet();
+                cells.forEach(all::put);
+                saved.write(Codecs.STRING.encode(key), all);
             }
         });
         flush();
@@ -127,6 +131,7 @@ final class ModelEpoch implements PageSource {
     void apply(String key, WriteSet writes) {
         writes.encodeAllOf(open(key));
         backend.apply(open(key), writes, commit);
+        saved.write(Codecs.STRING.encode(key), writes);
         TreeMap<byte[], byte[]> cells = cellsOf(written, key);
         writes.deletedRanges()
                 .forEach(range -> cells.subMap(range.from(), range.until()).clear());

@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.sst.WorkingSetScan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,8 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
- * A partition's ranges on two workers, under random calls, loads, flushes, splits, merges and moves. What a frozen range hands over
- * arrives a piece at a time, between its heirs' own writes.
+ * A partition's ranges on two workers, under random calls, loads, flushes, splits, merges, moves and failovers. What a frozen range
+ * hands over or has saved arrives a piece at a time, between its heirs' own writes.
  */
 final class RandomRanges {
     private static final int KEYS = 60;
@@ -53,6 +54,9 @@ final class RandomRanges {
         }
         if (random.nextInt(20) == 0) {
             checkCopies(anyOf(frozen.isEmpty() || random.nextBoolean() ? open : frozen));
+        }
+        if (random.nextInt(60) == 0) {
+            saveOrFlush(anyOf(open).epoch());
         }
         if (random.nextInt(200) == 0) {
             changeOwners();
@@ -104,6 +108,14 @@ final class RandomRanges {
         }
     }
 
+    private void saveOrFlush(ModelEpoch epoch) {
+        if (random.nextBoolean()) {
+            epoch.saved.save(SavedSet.copyOf(epoch.backend, 1 << random.nextInt(8, 13)));
+        } else {
+            epoch.saved.flush();
+        }
+    }
+
     private void loadAhead(String key) {
         ModelEpoch epoch = ownerOf(key);
         epoch.backend.load(epoch.open(key), someQueryOf(key), () -> {});
@@ -149,7 +161,10 @@ final class RandomRanges {
         for (Owner old : earlier) {
             Slice common = old.slice().intersect(slice);
             heir.startFrom(old.epoch(), common);
-            if (heir.memory.equals(old.epoch().memory)) {
+            if (random.nextInt(3) == 0) {
+                WorkingSetScan scan = old.epoch().saved.scan(common);
+                background.add(() -> !SavedSet.restoreSome(scan, 1 << random.nextInt(8, 16), heir.backend));
+            } else if (heir.memory.equals(old.epoch().memory)) {
                 heir.backend.takeUp(old.epoch().backend, common::contains);
                 background.add(() -> {
                     heir.backend.drainClosed(16);
