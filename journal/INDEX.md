@@ -6,6 +6,7 @@
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
+- [A `keyBy` at 320 workers](decisions/a-wide-keyby.md)
 - [A Kafka voter with an empty disk](decisions/an-emptied-voter.md)
 - [What a miss costs the events around it](decisions/around-a-miss.md)
 - [Scaling by load without flapping](decisions/autoscaling.md)
@@ -100,6 +101,7 @@
 - [Planted bugs](decisions/planted-bugs.md)
 - [The quarter hour, at 10 GB a worker](decisions/quarter-hour.md)
 - [Deleting a range of entries in one write](decisions/range-deletions.md)
+- [A grown range with timers takes its records in the order of their cuts](decisions/reading-in-the-order-of-cuts.md)
 - [Reading the store as an object store](decisions/reading-the-store.md)
 - [Reads that never go back in time](decisions/reads.md)
 - [A codec for any record](decisions/record-codec.md)
@@ -476,7 +478,7 @@
 - [KN3. At feature level 0, a pause gave a `join` wrong rows](bugs/bug-KN3-join-at-feature-level-0.md)
 - [KN4. After a pause, a broadcast table prices events by a later change](bugs/bug-KN4-broadcast-has-only-latest-rows.md)
 - [KN4a. Behind a `keyBy`, a backlog can see a later broadcast table](bugs/bug-KN4a-merged-partitions-see-a-later-table.md)
-- [KN4b. A window's result in a backlog can see a later broadcast table](bugs/bug-KN4b-timer-in-a-backlog.md)
+- [KN4b. A window's result in a backlog could see a later broadcast table](bugs/bug-KN4b-timer-in-a-backlog.md)
 - [KN5. One wrong time made the rest of a backlog late](bugs/bug-KN5-one-wrong-time.md)
 - [KN6. With idleAfter, the events of a sender that cannot send become late](bugs/bug-KN6-senders-that-cannot-send.md)
 - [KN9. A new job could miss that its table had grown](bugs/bug-KN9-missed-growth.md)
@@ -692,6 +694,7 @@
 - [TM2. PB1's fix stopped running workers when a compacted broadcast table grew](bugs/bug-TM2-growth-stops-running-workers.md)
 - [TM3. PB1's fix took one stray row for a growth, and stopped every new worker](bugs/bug-TM3-stray-row-taken-for-a-growth.md)
 - [TM5. JB6's fix read the input every 20 ms while a broadcast table was away](bugs/bug-TM5-input-refetched-while-a-table-is-away.md)
+- [TM7. A record that waited for its turn could be lost](bugs/bug-TM7-a-turn-fires-in-place-of-a-parked-timer.md)
 - [TN1. Avro items that lacked a defaulted field were dead letters](bugs/bug-TN1-avro-items-with-defaults.md)
 - [TN10. One JSON record of large objects ended a worker and its spare](bugs/bug-TN10-json-classes-exhaust-the-heap.md)
 - [TN2. Garbage stopped a serde whose package was named grpc](bugs/bug-TN2-serde-in-a-grpc-package.md)
@@ -741,6 +744,7 @@
 - [TY1. In a short backlog, a part of a clock's error was taken for the whole](bugs/bug-TY1-part-of-an-error-taken-for-the-whole.md)
 - [TZ1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TZ1-a-forgotten-leap-makes-a-stamp-early.md)
 - [TZ2. A split stream that had not begun seems to have begun](bugs/bug-TZ2-a-split-stream-seems-to-have-begun.md)
+- [TZ20. A restore on another number of partitions makes held records late](bugs/bug-TZ20-a-restore-makes-held-records-late.md)
 - [TZ3. After a raise to level 3, running workers took no turns](bugs/bug-TZ3-no-turns-after-a-raise.md)
 - [TZ4. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TZ4-cut-key-groups-after-a-raise.md)
 - [TZ5. A restore forgets where its gap began](bugs/bug-TZ5-a-restore-forgets-a-confirmed-end.md)
@@ -771,6 +775,7 @@
 - [W1. A reader's key can make a trusting codec exhaust a node's heap](bugs/bug-W1-readers-key-reaches-the-codec.md)
 - [W251. A skip of all late records dropped those that the dead letters could have taken](bugs/bug-W251-late-records-dropped-by-a-skip.md)
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
+- [WR1. A restart of a wide job with a `keyBy` waited for minutes](bugs/bug-WR1-a-wide-restart-runs-out-of-room.md)
 - [WV1. With a broadcast table, timers that asked early repeated their requests](bugs/bug-WV1-early-requests-and-broadcast-tables.md)
 - [WV2. A correction overtook its closing result if its window was chained to a `reduce`](bugs/bug-WV2-correction-from-a-chained-window.md)
 - [WV3. A held correction got a turn beyond its allowed lateness](bugs/bug-WV3-held-correction-past-its-lateness.md)

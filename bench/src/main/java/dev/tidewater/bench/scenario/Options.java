@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
 /** The options that every scenario takes. The defaults here are those of "one machine, every day". */
 final class Options {
     static final List<String> ONLY_FOR_METERING = List.of(
+            "--accounts",
             "--meters",
             "--history",
             "--sparse",
@@ -48,6 +49,13 @@ final class Options {
 
     @Option(names = "--meters", defaultValue = "100000", description = "Meters, in all shards together.")
     int meters;
+
+    // Measures a keyBy and event time. Off by default, since the main job has one stage. Turn it on after a change to
+    // the topics between stages. No gain was measured. See journal/decisions/a-wide-keyby.md.
+    @Option(
+            names = "--accounts",
+            description = "Add a stage that re-keys every reading to its account, with hourly windows.")
+    boolean accounts;
 
     @Option(
             names = "--history",
@@ -299,6 +307,9 @@ final class Options {
         require(!sparse || historySlots == History.KEPT_SLOTS, "--sparse cannot go with a shorter --history");
         require(agedDays >= 0, "--aged-days must not be negative");
         require(
+                !accounts || (jars.isEmpty() && !importHistory && !sparse && shard.count() == 1),
+                "--accounts cannot go with --jar, --import, --sparse or --shard");
+        require(
                 keptHistory == null || (importHistory && store == null && url == null && !handicaps.slowS3),
                 "--keep-history needs --import, and cannot go with --store, --slow-s3 or --url");
         jars.forEach(jar -> require(Files.isRegularFile(jar), "there is no jar at " + jar));
@@ -343,7 +354,8 @@ final class Options {
                 traffic,
                 shard,
                 laneCount,
-                linger);
+                linger,
+                accounts);
     }
 
     EngineSpec engineSpec(JobChoice job, Path clusterDirectory, Optional<SlowS3> s3) {

@@ -25,6 +25,7 @@ import dev.tidewater.engine.controller.remedies.FeatureLevelRaiser;
 import dev.tidewater.engine.controller.remedies.GrowthFollower;
 import dev.tidewater.engine.controller.remedies.HungCalls;
 import dev.tidewater.engine.controller.remedies.JournalReplacer;
+import dev.tidewater.engine.controller.remedies.LateFiler;
 import dev.tidewater.engine.controller.remedies.LostTails;
 import dev.tidewater.engine.controller.remedies.Remedies;
 import dev.tidewater.engine.controller.remedies.RepeatedResults;
@@ -126,7 +127,8 @@ final class Leader implements RpcEndpoint.Handler {
         this.savepoints = new SavepointTaker(context, heartbeats, guard);
         this.copies = new ControlCopies(context);
         this.audit = new StoreAudit(context, heartbeats, guard, markers, copies, savepoints::failIfItNeeds);
-        this.collector = new GarbageCollector(context, heartbeats, audit, savepoints, copies, floors);
+        LateFiler lateFiler = new LateFiler(context);
+        this.collector = new GarbageCollector(context, heartbeats, audit, savepoints, copies, floors, lateFiler);
         this.admissions = new Admissions(
                 context, challenges, () -> Roots.of(state, heartbeats).ifComplete());
         UnusedJournals unusedJournals = new UnusedJournals(context, admissions::isTaken);
@@ -178,6 +180,7 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onTick(closingTerms::tick);
         parts.onTick(remedies::tick);
         parts.onStart(lostTails::start).onTick(lostTails::tick).reporting(lostTails::problems);
+        parts.onTick(lateFiler::tick);
         parts.reporting(audit::problems);
         parts.onStart(copies::start);
         parts.onStart(repeats::start).reporting(repeats::problems);

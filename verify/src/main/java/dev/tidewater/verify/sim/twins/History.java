@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** What happened to one twin's inputs, beyond what the script says. It holds nothing that the job has said. */
 final class History {
@@ -14,6 +16,7 @@ final class History {
     private final Map<String, NavigableMap<Long, Integer>> growths = new HashMap<>();
     private final Map<Partition, List<Long>> arrivalsByOffset = new HashMap<>();
     private final List<Disturbance> disturbances = new ArrayList<>();
+    private final NavigableSet<Long> leapMillis = new TreeSet<>();
     private long raisedAndCaughtUpMillis = Long.MAX_VALUE;
 
     /** From when on a job whose level was raised must be as exact as any other. */
@@ -23,6 +26,23 @@ final class History {
 
     void noteRaisedAndCaughtUp(long millis) {
         raisedAndCaughtUpMillis = millis;
+    }
+
+    void noteClockJump(long millis) {
+        leapMillis.add(millis);
+    }
+
+    /** A node that starts may bring a later time than the others have, or learn of one from stored data and go past it. */
+    void noteNodeStart(long millis) {
+        if (!leapMillis.isEmpty()) {
+            leapMillis.add(millis);
+        }
+    }
+
+    /** Whether the job's clock may have leapt between two moments. */
+    boolean mayHaveLeapt(long fromMillis, long untilMillis) {
+        Long next = leapMillis.ceiling(fromMillis);
+        return next != null && next <= untilMillis;
     }
 
     Gaps gaps() {

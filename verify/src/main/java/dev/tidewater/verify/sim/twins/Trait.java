@@ -2,6 +2,8 @@ package dev.tidewater.verify.sim.twins;
 
 import dev.tidewater.verify.sim.twins.Traffic.Growth;
 import dev.tidewater.verify.sim.twins.Traffic.Senders;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -35,19 +37,18 @@ public enum Trait {
     PAUSED_LEADER_AT_THE_GROWTH,
     GROWTH_IN_TWO_STEPS,
     TURNS_AFTER_A_RAISE,
-    LATE_USES_IN_A_CHAINED_WINDOW;
+    LATE_USES_IN_A_CHAINED_WINDOW,
+    EVENTS_AND_TIMERS_AFTER_A_GROWTH;
+
+    /** By trait, the id of a page in {@code journal/bugs}. */
+    private static final Map<Trait, String> OPEN_BUGS = Map.of();
 
     /**
      * The known issue that keeps it out of ordinary seeds. {@code TwinsSimulationTest} expects it to fail for as long as it has one, so the fix of a
-     * bug deletes its line here.
+     * bug deletes its entry.
      */
     public Optional<String> openBug() {
-        return Optional.ofNullable(
-                switch (this) {
-                    case LOOKUP_BY_A_TIMER -> "KN4b";
-
-                    default -> null;
-                });
+        return Optional.ofNullable(OPEN_BUGS.get(this));
     }
 
     public boolean isExempt() {
@@ -76,6 +77,11 @@ public enum Trait {
             case GROWTH_IN_TWO_STEPS -> Optional.of(Troubles.Kind.GROWTH_IN_TWO_STEPS);
             default -> Optional.empty();
         };
+    }
+
+    /** The same for the steps with which it begins. */
+    List<Step> firstSteps() {
+        return this == EVENTS_AND_TIMERS_AFTER_A_GROWTH ? List.of(Step.REMINDER) : List.of();
     }
 
     boolean isIn(Recipe recipe) {
@@ -129,6 +135,8 @@ public enum Trait {
                         && !recipe.hasLateWorkers()
                         && traffic.growth() == Growth.NONE
                         && LOOKUP_BEHIND_A_KEY_BY.isIn(recipe);
+            case EVENTS_AND_TIMERS_AFTER_A_GROWTH ->
+                recipe.has(Step.REMINDER) && traffic.growsUses() && traffic.hasBusyTariffs();
             case LOST_TICKS -> recipe.troubles() == Troubles.Kind.LOST_TICKS;
             case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && recipe.goesByArrival();
         };
