@@ -95,6 +95,13 @@ public final class SimulateCommand implements Callable<Integer> {
     private boolean charge;
 
     @Option(
+            names = "--files",
+            paramLabel = "N",
+            description =
+                    "With --fleet: the controllers hear of so many more files of 128 MiB in each partition (default: none).")
+    private int files;
+
+    @Option(
             names = "--rekeyed",
             paramLabel = "SHAPE",
             description = "With --fleet: runs a job with a keyBy, one of ${COMPLETION-CANDIDATES}.")
@@ -117,11 +124,14 @@ public final class SimulateCommand implements Callable<Integer> {
         if (fleet != null && (fleet < 2 || trace)) {
             throw new ParameterException(spec.commandLine(), "--fleet needs at least 2 workers, and has no --trace");
         }
-        if (fleet == null && (steps != null || charge || rekeyed != null)) {
-            throw new ParameterException(spec.commandLine(), "only --fleet has --steps, --charge and --rekeyed");
+        if (fleet == null && (steps != null || charge || files != 0 || rekeyed != null)) {
+            throw new ParameterException(spec.commandLine(), "only --fleet has --steps, --charge, --files and --rekeyed");
         }
         if (rate != null && (rekeyed == null || rate < 1)) {
             throw new ParameterException(spec.commandLine(), "--rate must be at least 1, and needs --rekeyed");
+        }
+        if (files < 0) {
+            throw new ParameterException(spec.commandLine(), "--files cannot be negative");
         }
         if (steps != null
                 && (steps.isEmpty() || !List.of(FleetStep.USUAL, FleetStep.PEAK).contains(steps.getFirst()))) {
@@ -153,6 +163,7 @@ public final class SimulateCommand implements Callable<Integer> {
                             Settings.DEFAULTS,
                             other,
                             stage -> out.println(stage.row()))
+                    .withFiles(files)
                     .run(steps != null ? steps : FleetStep.DEFAULT);
         } catch (Violation e) {
             out.println("FAILED: " + e.getMessage());

@@ -53,6 +53,7 @@ public final class FleetSimulation {
     private final Consumer<FleetStage> onStage;
     private final FenceChecker fences;
     private final FleetLoad load;
+    private DeepState deepState = new DeepState(0);
     private int size;
     private long plan;
 
@@ -77,16 +78,30 @@ public final class FleetSimulation {
                 .orElseGet(() -> new Cluster(world, scenario));
         world.timeline().multiplyStepLimit(rekeyed.isPresent() ? peak : Math.ceilDiv(peak, MACHINES_OF_A_SEED));
         traffic = new TrafficCounter(charged);
-        cluster.tap(traffic::watch);
+        cluster.tap(
+                (machine, ports) -> traffic.meter(machine, deepState.around(machine, traffic.count(machine, ports))));
         operator = new Operator(world, scenario, cluster, Optional::empty);
         ownership = new OwnershipChecker(world.coverage(), _ -> {});
         progress = new ProgressChecker(world, scenario, cluster, operator::status);
         fences = new FenceChecker(world.coverage(), ownership);
-        fences.listen(event -> plan =
-                event instanceof ControlEvent.Planned planned ? planned.plan().number() : plan);
+        fences.listen(this::onDecision);
         cluster.kafka().observe(fences);
         load = rekeyed.<FleetLoad>map(job -> new RekeyedLoad(job, world, cluster))
                 .orElseGet(() -> new LedgerLoad(world, scenario, cluster, operator, ownership));
+    }
+
+    /** Before it runs: has the controllers take each partition to have so many more files of 128 MiB. */
+    public FleetSimulation withFiles(int filesPerPartition) {
+        deepState = new DeepState(filesPerPartition);
+        return this;
+    }
+
+    private void onDecision(ControlEvent event) {
+        if (event instanceof ControlEvent.Planned planned) {
+            plan = planned.plan().number();
+        } else if (event instanceof ControlEvent.Created created) {
+            deepState.onCreated(created.layout().instance());
+        }
     }
 
     /** Throws a {@link Violation} if a promise is broken, if a healthy worker is fenced, or if most of the stalled are. */
