@@ -113,6 +113,7 @@
 - [Runs or RocksDB](decisions/runs-or-rocksdb.md)
 - [Savepoints](decisions/savepoints.md)
 - [What grows with the fleet](decisions/scale.md)
+- [Scaling on Kubernetes](decisions/scaling-on-kubernetes.md)
 - [Asking a schema registry](decisions/schema-registries.md)
 - [Verdicts on unknown schemas](decisions/schema-verdicts.md)
 - [Workers rewrite a savepoint for other partitions](decisions/shared-rewrites.md)
@@ -601,6 +602,7 @@
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
 - [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)
 - [RP7. After a stop, timers fired ahead of the events that would have cancelled them](bugs/bug-RP7-silence-after-a-stop.md)
+- [RP8. The manifests let a worker fill its node](bugs/bug-RP8-a-worker-could-fill-its-node.md)
 - [S1. Restarts while the store took no uploads left a range that no worker could load](bugs/bug-S1-unsaved-spans.md)
 - [S10. Values of a little over 1 MiB ran a worker out of memory after a failover](bugs/bug-S10-values-over-a-mebibyte.md)
 - [S2. An `Error` from a job's code killed every worker in turn](bugs/bug-S2-errors-kill-workers.md)

@@ -26,7 +26,7 @@ spec:
             matchLabels: { app: metering }
       ports:
         - port: 7000
-    # DNS, Kafka, and the snapshot store with its token service. Narrow these to your own addresses.
+    # DNS, Kafka, and the snapshot store with its token service. Change the ports if yours differ, and narrow them to your own addresses.
     - ports:
         - { port: 53, protocol: UDP }
         - { port: 53, protocol: TCP }

@@ -18,5 +18,7 @@ controller:
 
 worker:
   dir: /var/cache/tidewater
+  # An emptyDir shows its node's whole disk. Keep this under the pods' request for ephemeral-storage.
+  disk-bytes: 36GiB
   # Keep it under the pods' terminationGracePeriodSeconds.
   drain-timeout: 3m

@@ -27,6 +27,11 @@ spec:
         seccompProfile: { type: RuntimeDefault }
       topologySpreadConstraints:
         - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: { app: metering, role: worker }
+        - maxSkew: 1
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
@@ -46,6 +51,8 @@ spec:
               valueFrom: { fieldRef: { fieldPath: status.podIP } }
             - name: TIDEWATER_MACHINE
               valueFrom: { fieldRef: { fieldPath: spec.nodeName } }
+            - name: TIDEWATER_ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
             # With no CPU limit, the JVM would size its pools for the whole machine.
             - { name: TIDEWATER_WORKER_OPTS, value: -XX:ErgoHeapSizeLimit=31g -XX:ActiveProcessorCount=2 }
           # No CPU limit, since throttling is latency. What memory the JVM leaves caches its runs.
@@ -99,7 +106,7 @@ spec:
           emptyDir: {}
         # A worker's disk is only a cache, so it needs no volume that outlives it.
         - name: cache
-          emptyDir: {}
+          emptyDir: { sizeLimit: 40Gi }
 ---
 # An evicted worker drains too. This keeps enough of the others to take its ranges.
 apiVersion: policy/v1

@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import static dev.tidewater.node.Kubelet.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,7 +17,6 @@ import dev.tidewater.node.document.Status;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.security.Caller;
 import dev.tidewater.node.security.Defences;
-import dev.tidewater.node.security.DevelopmentSecrets;
 import dev.tidewater.node.security.Protection;
 import dev.tidewater.node.security.Secrets;
 import dev.tidewater.node.setup.Endpoint;
@@ -32,16 +32,13 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.apache.kafka.common.config.ConfigResource;
@@ -80,8 +77,8 @@ class DeploymentIT {
     @BeforeAll
     static void start() throws Exception {
         manifests = Manifests.read();
-        secrets = newSecrets("real");
-        forged = newSecrets("forged");
+        secrets = Kubelet.newSecrets(directory.resolve("real"));
+        forged = Kubelet.newSecrets(directory.resolve("forged"));
         kafka = closing(new GuardedKafka(directory.resolve("kafka"), secrets));
         S3Server s3 = closing(new S3Server(directory.resolve("s3")));
         peerPort = FreePorts.reserve();
@@ -95,14 +92,7 @@ class DeploymentIT {
                 .replace("partitions: 40", "partitions: 4\n  replicas: 1");
         kubelet = closing(new Kubelet(directory.resolve("pods")));
         kubelet.put("metering-config", Map.of("tidewater.yaml", text));
-        kubelet.put("metering-tls", files(secrets, Secrets.AUTHORITIES, Secrets.CHAIN, Secrets.KEY));
-        kubelet.put("metering-tokens", files(secrets, Secrets.READ_TOKENS, Secrets.OPERATE_TOKENS));
-        kubelet.put(
-                "metering-kafka",
-                Map.of("client.properties", GuardedKafka.clientSettings(), "ca.crt", read(Secrets.AUTHORITIES)));
-        kubelet.put(
-                "metering-store",
-                Map.of("AWS_ACCESS_KEY_ID", S3Server.KEY_ID, "AWS_SECRET_ACCESS_KEY", S3Server.SECRET));
+        kubelet.putSecrets(secrets);
 
         SSLContext trust = SSLContext.getInstance("TLS");
         trust.init(null, new TrustManager[] {Membership.trusting(Pem.certificates(read(Secrets.AUTHORITIES)))}, null);
@@ -302,24 +292,10 @@ class DeploymentIT {
         });
     }
 
-    private static Secrets newSecrets(String name) {
-        List<String> pods = IntStream.range(1, 9).mapToObj(Kubelet::address).toList();
-        return DevelopmentSecrets.write(
-                directory.resolve(name), "metering", pods, Instant.now().plus(Duration.ofDays(30)));
-    }
-
     private static Optional<MutualTls> tlsOf(Secrets own) {
         Endpoint any = new Endpoint(Endpoint.LOOPBACK, 0);
         return Defences.raise(new Protection(Optional.of(own), false, Optional.empty()), any, any)
                 .peers();
-    }
-
-    private static Map<String, String> files(Secrets from, String... names) throws IOException {
-        Map<String, String> files = new HashMap<>();
-        for (String name : names) {
-            files.put(name, Files.readString(from.directory().resolve(name)));
-        }
-        return files;
     }
 
     private static String read(String file) throws IOException {

@@ -1,19 +1,28 @@
 package dev.tidewater.node;
 
+import static java.util.stream.Collectors.toMap;
+
+import dev.tidewater.node.security.DevelopmentSecrets;
+import dev.tidewater.node.security.Secrets;
 import io.kubernetes.client.openapi.models.V1Container;
 import io.kubernetes.client.openapi.models.V1EnvVar;
+import io.kubernetes.client.openapi.models.V1KeyToPath;
 import io.kubernetes.client.openapi.models.V1PodSpec;
+import io.kubernetes.client.openapi.models.V1SecretProjection;
 import io.kubernetes.client.openapi.models.V1Volume;
 import io.kubernetes.client.openapi.models.V1VolumeMount;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Runs a pod's container as a local process, with the arguments, variables and files that its spec gives it. Each pod has a
@@ -22,6 +31,8 @@ import java.util.Map;
 final class Kubelet implements AutoCloseable {
     /** The test machine may have two cores and little memory. */
     private static final String SMALL_JVM = " -Xmx256m -XX:TieredStopAtLevel=1";
+
+    private static final String ZONE_FIELD = "metadata.labels['topology.kubernetes.io/zone']";
 
     record Pod(String name, String address, Run run) {}
 
@@ -43,11 +54,40 @@ final class Kubelet implements AutoCloseable {
         sources.put(name, entries);
     }
 
+    /** Creates the secrets that deploy/README.md asks for. */
+    void putSecrets(Secrets secrets) throws IOException {
+        put("metering-tls", files(secrets, Secrets.AUTHORITIES, Secrets.CHAIN, Secrets.KEY));
+        put("metering-tokens", files(secrets, Secrets.READ_TOKENS, Secrets.OPERATE_TOKENS));
+        String authority = files(secrets, Secrets.AUTHORITIES).get(Secrets.AUTHORITIES);
+        put("metering-kafka", Map.of("client.properties", GuardedKafka.clientSettings(), "ca.crt", authority));
+        put("metering-store", Map.of("AWS_ACCESS_KEY_ID", S3Server.KEY_ID, "AWS_SECRET_ACCESS_KEY", S3Server.SECRET));
+    }
+
+    /** With a certificate for the address of each pod. */
+    static Secrets newSecrets(Path directory) {
+        List<String> pods = IntStream.range(1, 9).mapToObj(Kubelet::address).toList();
+        return DevelopmentSecrets.write(
+                directory, "metering", pods, Instant.now().plus(Duration.ofDays(30)));
+    }
+
+    static Map<String, String> files(Secrets from, String... names) throws IOException {
+        Map<String, String> files = new HashMap<>();
+        for (String name : names) {
+            files.put(name, Files.readString(from.directory().resolve(name)));
+        }
+        return files;
+    }
+
     List<Pod> pods() {
         return pods;
     }
 
+    /** On a node that has no zone. */
     Pod start(String name, V1PodSpec spec) throws IOException {
+        return start(name, spec, "");
+    }
+
+    Pod start(String name, V1PodSpec spec, String zone) throws IOException {
         String address = address(pods.size() + 1);
         Files.writeString(root.resolve("hosts"), address + " " + name + "\n", StandardOpenOption.APPEND);
         V1Container container = spec.getContainers().getFirst();
@@ -72,7 +112,8 @@ final class Kubelet implements AutoCloseable {
                 .getEnvFrom()
                 .forEach(from ->
                         environment.putAll(sources.get(from.getSecretRef().getName())));
-        Map<String, String> fields = Map.of("metadata.name", name, "status.podIP", address, "spec.nodeName", "node");
+        Map<String, String> fields =
+                Map.of("metadata.name", name, "status.podIP", address, "spec.nodeName", "node", ZONE_FIELD, zone);
         for (V1EnvVar variable : container.getEnv()) {
             environment.put(
                     variable.getName(),
@@ -105,11 +146,16 @@ final class Kubelet implements AutoCloseable {
         } else if (volume.getSecret() != null) {
             files.putAll(sources.get(volume.getSecret().getSecretName()));
         } else if (volume.getProjected() != null) {
-            volume.getProjected()
-                    .getSources()
-                    .forEach(part -> files.putAll(sources.get(part.getSecret().getName())));
+            volume.getProjected().getSources().forEach(part -> files.putAll(filesOf(part.getSecret())));
         }
         return files;
+    }
+
+    private Map<String, String> filesOf(V1SecretProjection secret) {
+        Map<String, String> all = sources.get(secret.getName());
+        return secret.getItems().isEmpty()
+                ? all
+                : secret.getItems().stream().collect(toMap(V1KeyToPath::getPath, item -> all.get(item.getKey())));
     }
 
     private static String rewritten(String text, Map<String, String> rewrites) {

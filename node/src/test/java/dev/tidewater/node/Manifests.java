@@ -1,10 +1,13 @@
 package dev.tidewater.node;
 
 import com.google.gson.Gson;
+import io.kubernetes.client.openapi.models.V1ConfigMap;
 import io.kubernetes.client.openapi.models.V1Deployment;
 import io.kubernetes.client.openapi.models.V1NetworkPolicy;
 import io.kubernetes.client.openapi.models.V1PodDisruptionBudget;
 import io.kubernetes.client.openapi.models.V1PodTemplateSpec;
+import io.kubernetes.client.openapi.models.V1Role;
+import io.kubernetes.client.openapi.models.V1RoleBinding;
 import io.kubernetes.client.openapi.models.V1Service;
 import io.kubernetes.client.openapi.models.V1ServiceAccount;
 import io.kubernetes.client.openapi.models.V1StatefulSet;
@@ -17,7 +20,7 @@ import java.util.Map;
 import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 
-/** deploy/kubernetes, read into the classes that Kubernetes generates from its API. They refuse an unknown or missing field. */
+/** deploy/kubernetes or a rendered chart, read into the classes that Kubernetes generates from its API. They refuse an unknown or missing field. */
 record Manifests(List<Object> objects) {
     static final Path DEPLOY = Path.of(System.getProperty("tidewater.home", ".."), "deploy");
     static final Path DIRECTORY = DEPLOY.resolve("kubernetes");
@@ -41,6 +44,9 @@ record Manifests(List<Object> objects) {
             Map<?, ?> fields = (Map<?, ?>) document;
             objects.add(
                     switch (fields.get("apiVersion") + " " + fields.get("kind")) {
+                        case "v1 ConfigMap" -> V1ConfigMap.fromJson(json);
+                        case "rbac.authorization.k8s.io/v1 Role" -> V1Role.fromJson(json);
+                        case "rbac.authorization.k8s.io/v1 RoleBinding" -> V1RoleBinding.fromJson(json);
                         case "v1 Service" -> V1Service.fromJson(json);
                         case "v1 ServiceAccount" -> V1ServiceAccount.fromJson(json);
                         case "apps/v1 Deployment" -> V1Deployment.fromJson(json);
@@ -58,7 +64,16 @@ record Manifests(List<Object> objects) {
     }
 
     V1PodTemplateSpec worker() {
-        return all(V1Deployment.class).getFirst().getSpec().getTemplate();
+        return deployed("metering-worker");
+    }
+
+    V1PodTemplateSpec deployed(String name) {
+        return all(V1Deployment.class).stream()
+                .filter(deployment -> deployment.getMetadata().getName().equals(name))
+                .findAny()
+                .orElseThrow()
+                .getSpec()
+                .getTemplate();
     }
 
     V1PodTemplateSpec controller() {

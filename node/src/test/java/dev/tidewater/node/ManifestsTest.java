@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.node.setup.Endpoint;
+import dev.tidewater.node.setup.Overrides;
 import io.kubernetes.client.openapi.models.V1ContainerPort;
 import io.kubernetes.client.openapi.models.V1NetworkPolicy;
 import io.kubernetes.client.openapi.models.V1PodDisruptionBudget;
@@ -42,6 +43,17 @@ class ManifestsTest {
 
         assertThat(manifests.worker().getSpec().getTerminationGracePeriodSeconds())
                 .isGreaterThan(drain.toSeconds() + 5);
+    }
+
+    @Test
+    void aWorkerPlansForLessDiskThanItsPodAsksFor() {
+        var pod = manifests.worker().getSpec();
+        var request =
+                pod.getContainers().getFirst().getResources().getRequests().get("ephemeral-storage");
+
+        assertThat(Overrides.bytes((String) ((Map<?, ?>) config.get("worker")).get("disk-bytes")))
+                .hasValue(request.getNumber().longValueExact() * 9 / 10);
+        assertThat(pod.getVolumes().getLast().getEmptyDir().getSizeLimit()).isEqualTo(request);
     }
 
     @Test

@@ -68,6 +68,7 @@ public final class Commands {
             "check",
             "worker",
             "controller",
+            "scale-pods",
             "certs",
             "completion");
 
@@ -167,6 +168,7 @@ public final class Commands {
             case "check" -> new CheckCommand();
             case "worker" -> new WorkerCommand();
             case "controller" -> new ControllerCommand();
+            case "scale-pods" -> new ScalePodsCommand();
             case "certs" -> new CertsCommand();
             case "completion" -> new CompletionCommand();
             default -> throw new IllegalArgumentException(name);

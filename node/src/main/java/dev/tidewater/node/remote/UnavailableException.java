@@ -4,7 +4,7 @@ import dev.tidewater.node.problem.ProblemException;
 
 /** No node could answer just now. A command that ends this way may still take effect. */
 public final class UnavailableException extends ProblemException {
-    UnavailableException(String message) {
+    public UnavailableException(String message) {
         super(message);
     }
 }

@@ -18,6 +18,9 @@ public record Scaling(
         boolean spreadHotRanges,
         Duration window,
         boolean followGrowth) {
+    /** How {@link #describe} names {@code useAllWorkers}. */
+    public static final String ALL_WORKERS = "all workers";
+
     public static final Scaling MANUAL =
             new Scaling(false, Optional.empty(), Optional.empty(), false, Duration.ofMinutes(1));
 
@@ -51,7 +54,7 @@ public record Scaling(
     /** For the status. */
     public String describe() {
         if (useAllWorkers) {
-            return "all workers";
+            return ALL_WORKERS;
         }
         Optional<String> bySchedule = schedule.map(it -> "schedule " + it);
         return load.map(it -> "load, " + it
