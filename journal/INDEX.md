@@ -60,6 +60,7 @@
 - [Forgotten producers and wrong clocks](decisions/forgotten-producers.md)
 - [Fuzzing](decisions/fuzzing.md)
 - [Deleting what nobody needs](decisions/garbage.md)
+- [Generated access to the wire's records](decisions/generated-wire-access.md)
 - [A job follows its input to more partitions, and its keys stay where they are](decisions/growing-inputs.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
 - [A benchmark in which moves collapse](decisions/hard-benchmark.md)

@@ -2,19 +2,17 @@ package dev.tidewater.engine.wire;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class RecordShape {
     private static final Map<Type, Object> DEFAULTS =
             Map.of(long.class, 0L, int.class, 0, boolean.class, false, String.class, "", byte[].class, new byte[0]);
+
+    /** Most types are part of many others, and their code is generated and warmed up only once. */
+    private static final ClassValue<Shape> SHAPES = new ClassValue<>() {
+        @Override
+        protected Shape computeValue(Class<?> type) {
+            return type.isAnnotationPresent(Inline.class) ? inline(type) : numbered(type);
+        }
+    };
 
     /**
      * One numbered field, of the record or of one that is {@link Embedded} in it.
@@ -34,7 +40,6 @@ final class RecordShape {
             int number,
             int position,
             String name,
-            UnaryOperator<Object> getter,
             Shape shape,
             boolean isWrapped,
             @Nullable Object ifAbsent) {
@@ -43,16 +48,31 @@ final class RecordShape {
         }
     }
 
+    /** How one component of a record lies among the values of all slots. */
+    private record Part(BiConsumer<Object, Object[]> spread, Function<Object[], Object> gather) {}
+
     private final Class<?> type;
+    private final Function<Object, Object[]> valuesOf;
     private final Function<Object[], Object> assembler;
     private final Slot[] slots;
 
     private RecordShape(Class<?> type) {
         List<Slot> declared = new ArrayList<>();
         this.type = type;
-        this.assembler = addSlots(type, UnaryOperator.identity(), declared);
+        RecordComponent[] components = storedComponentsOf(type);
+        RecordAccess access = new RecordAccess(type, components);
+        Part whole = addSlots(access, components, declared);
         this.slots =
                 declared.stream().sorted(Comparator.comparingInt(Slot::number)).toArray(Slot[]::new);
+        boolean isFlat = Stream.of(components).allMatch(RecordShape::hasOneSlot);
+        this.assembler = isFlat ? access::make : whole.gather();
+        this.valuesOf = isFlat
+                ? access::valuesOf
+                : record -> {
+                    Object[] values = new Object[slots.length];
+                    whole.spread().accept(record, values);
+                    return values;
+                };
         for (int i = 1; i < slots.length; i++) {
             if (slots[i].number() == slots[i - 1].number()) {
                 throw new IllegalArgumentException(describe(slots[i]) + " shares its number with another field");
@@ -60,84 +80,94 @@ final class RecordShape {
         }
     }
 
-    /**
-     * Adds a slot for each field of a record, and returns how to make that record from the values of all slots.
-     *
-     * @param path from the outermost record to this one
-     */
-    private static Function<Object[], Object> addSlots(Class<?> type, UnaryOperator<Object> path, List<Slot> slots) {
-        List<Function<Object[], Object>> arguments = new ArrayList<>();
-        for (RecordComponent component : storedComponentsOf(type)) {
-            Method accessor = accessorOf(component);
-            UnaryOperator<Object> getter = outermost -> reflect(() -> accessor.invoke(path.apply(outermost)));
-            if (component.isAnnotationPresent(Packed.class)) {
-                arguments.add(addPackedSlots(component, getter, slots));
-            } else if (!component.isAnnotationPresent(Embedded.class)) {
-                int position = slots.size();
-                slots.add(slotOf(component, position, getter));
-                arguments.add(values -> values[position]);
-            } else if (component.getType().isRecord() && !component.isAnnotationPresent(Field.class)) {
-                arguments.add(addSlots(component.getType(), getter, slots));
-            } else {
-                throw new IllegalArgumentException(type.getName() + "." + component.getName()
-                        + " is @Embedded, so it must be a record and have no @Field");
-            }
+    private static boolean hasOneSlot(RecordComponent component) {
+        return !component.isAnnotationPresent(Packed.class) && !component.isAnnotationPresent(Embedded.class);
+    }
+
+    /** Adds a slot for each field of a record. */
+    private static Part addSlots(RecordAccess access, RecordComponent[] components, List<Slot> slots) {
+        Part[] parts = new Part[components.length];
+        for (int i = 0; i < parts.length; i++) {
+            parts[i] = addSlots(components[i], slots);
         }
-        Constructor<?> constructor = constructorOf(type);
-        return values -> {
-            Object[] own = new Object[arguments.size()];
-            Arrays.setAll(own, i -> arguments.get(i).apply(values));
-            return reflect(() -> constructor.newInstance(own));
-        };
+        return new Part(
+                (record, values) -> {
+                    Object[] own = access.valuesOf(record);
+                    for (int i = 0; i < parts.length; i++) {
+                        parts[i].spread().accept(own[i], values);
+                    }
+                },
+                values -> {
+                    Object[] own = new Object[parts.length];
+                    for (int i = 0; i < parts.length; i++) {
+                        own[i] = parts[i].gather().apply(values);
+                    }
+                    return access.make(own);
+                });
+    }
+
+    private static Part addSlots(RecordComponent component, List<Slot> slots) {
+        if (hasOneSlot(component)) {
+            int position = slots.size();
+            slots.add(slotOf(component, position));
+            return new Part((value, values) -> values[position] = value, values -> values[position]);
+        }
+        if (component.isAnnotationPresent(Packed.class)) {
+            return addPackedSlots(component, slots);
+        }
+        if (!component.getType().isRecord() || component.isAnnotationPresent(Field.class)) {
+            throw new IllegalArgumentException(component.getDeclaringRecord().getName() + "." + component.getName()
+                    + " is @Embedded, so it must be a record and have no @Field");
+        }
+        RecordComponent[] inner = storedComponentsOf(component.getType());
+        return addSlots(new RecordAccess(component.getType(), inner), inner, slots);
     }
 
     /** One for each of the list's two encodings, of which at most one is written. */
-    private static Function<Object[], Object> addPackedSlots(
-            RecordComponent component, UnaryOperator<Object> getter, List<Slot> slots) {
+    private static Part addPackedSlots(RecordComponent component, List<Slot> slots) {
         Packed packed = component.getAnnotation(Packed.class);
         Constructor<?> unpack = reflect(() -> packed.as().getConstructor(byte[].class));
-        UnaryOperator<Object> plain =
-                record -> getter.apply(record) instanceof Packed.Form ? List.of() : getter.apply(record);
-        UnaryOperator<Object> bytes = record ->
-                getter.apply(record) instanceof Packed.Form form ? Optional.of(form.bytes()) : Optional.empty();
         int position = slots.size();
-        slots.add(slotOf(component, position, plain));
+        slots.add(slotOf(component, position));
         slots.add(new Slot(
-                packed.field(),
-                position + 1,
-                component.getName(),
-                bytes,
-                Shape.of(byte[].class),
-                true,
-                Optional.empty()));
-        return values -> ((Optional<?>) values[position + 1])
-                .<Object>map(found -> reflect(() -> unpack.newInstance(found)))
-                .orElse(values[position]);
+                packed.field(), position + 1, component.getName(), Shape.of(byte[].class), true, Optional.empty()));
+        return new Part(
+                (list, values) -> {
+                    values[position] = list instanceof Packed.Form ? List.of() : list;
+                    values[position + 1] =
+                            list instanceof Packed.Form form ? Optional.of(form.bytes()) : Optional.empty();
+                },
+                values -> ((Optional<?>) values[position + 1])
+                        .<Object>map(found -> reflect(() -> unpack.newInstance(found)))
+                        .orElse(values[position]));
     }
 
     static Shape of(Class<?> type) {
+        return SHAPES.get(type);
+    }
+
+    private static Shape numbered(Class<?> type) {
         RecordShape shape = new RecordShape(type);
         return new Shape(WireType.RECORD, shape::write, shape::read);
     }
 
-    static Shape inline(Class<?> type) {
+    private static Shape inline(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
         if (components == null || components.length != 1) {
             throw new IllegalArgumentException(type + " is @Inline, so it must be a record of one component");
         }
         Shape inner = Shape.of(components[0].getGenericType());
-        Method accessor = accessorOf(components[0]);
-        Constructor<?> constructor = constructorOf(type);
+        RecordAccess access = new RecordAccess(type, components);
         return new Shape(
-                inner.wireType(), (value, out) -> inner.write(reflect(() -> accessor.invoke(value)), out), in -> {
-                    Object value = inner.read(in);
-                    return reflect(() -> constructor.newInstance(value));
-                });
+                inner.wireType(),
+                (value, out) -> inner.write(access.valuesOf(value)[0], out),
+                in -> access.make(new Object[] {inner.read(in)}));
     }
 
     private void write(Object record, ByteWriter out) {
+        Object[] values = valuesOf.apply(record);
         for (Slot slot : slots) {
-            Object value = slot.getter().apply(record);
+            Object value = values[slot.position()];
             if (slot.ifAbsent() == null || !isDefault(value, slot.ifAbsent())) {
                 out.writeVarLong(slot.tag());
                 slot.shape().write(slot.isWrapped() ? ((Optional<?>) value).orElseThrow() : value, out);
@@ -198,7 +228,7 @@ final class RecordShape {
         return type.getSimpleName() + "." + slot.name() + " (field " + slot.number() + ")";
     }
 
-    private static Slot slotOf(RecordComponent component, int position, UnaryOperator<Object> getter) {
+    private static Slot slotOf(RecordComponent component, int position) {
         String name = component.getDeclaringRecord().getName() + "." + component.getName();
         Field field = component.getAnnotation(Field.class);
         if (field == null || field.value() <= 0) {
@@ -218,27 +248,13 @@ final class RecordShape {
                 throw new IllegalArgumentException(name + " has a type with no default; make it an Optional");
             }
         }
-        return new Slot(field.value(), position, component.getName(), getter, Shape.of(type), isWrapped, ifAbsent);
+        return new Slot(field.value(), position, component.getName(), Shape.of(type), isWrapped, ifAbsent);
     }
 
     static RecordComponent[] storedComponentsOf(Class<?> type) {
         return Stream.of(type.getRecordComponents())
                 .filter(component -> !component.isAnnotationPresent(Derived.class))
                 .toArray(RecordComponent[]::new);
-    }
-
-    private static Method accessorOf(RecordComponent component) {
-        Method accessor = component.getAccessor();
-        accessor.setAccessible(true);
-        return accessor;
-    }
-
-    private static Constructor<?> constructorOf(Class<?> type) {
-        Constructor<?> constructor = reflect(() -> type.getDeclaredConstructor(Stream.of(storedComponentsOf(type))
-                .map(RecordComponent::getType)
-                .toArray(Class<?>[]::new)));
-        constructor.setAccessible(true);
-        return constructor;
     }
 
     interface Reflection<T> {

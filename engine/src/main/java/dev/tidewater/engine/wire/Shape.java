@@ -59,8 +59,8 @@ record Shape(WireType wireType, BiConsumer<Object, ByteWriter> writer, Function<
             case ParameterizedType list
             when list.getRawType() == List.class -> listOf(of(list.getActualTypeArguments()[0]));
             case Class<?> plain when plain.isEnum() -> enumOf(plain);
-            case Class<?> plain when plain.isAnnotationPresent(Inline.class) -> RecordShape.inline(plain);
-            case Class<?> plain when plain.isRecord() -> RecordShape.of(plain);
+            case Class<?> plain
+            when plain.isRecord() || plain.isAnnotationPresent(Inline.class) -> RecordShape.of(plain);
             case Class<?> plain when plain.isSealed() -> choiceOf(plain);
             default -> throw new IllegalArgumentException(type + " has no wire format");
         };
