@@ -11,9 +11,13 @@ import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Remedy;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +49,10 @@ class LookupsAfterAGrowthTest {
 
     private static final class Staged extends StagedPrices {
         Staged(boolean isBehindAKeyBy) {
+            this(isBehindAKeyBy, 2);
+        }
+
+        Staged(boolean isBehindAKeyBy, int partitions) {
             Pipeline pipeline = new Pipeline();
             Flow<String, String> events = pipeline.from(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                     .eventTime(EventTime.<String>of(Long::parseLong, Duration.ZERO)));
@@ -55,28 +63,47 @@ class LookupsAfterAGrowthTest {
             super(pipeline.job());
             startOneWorker();
             pass(10);
-            cluster.kafka().grow(INPUT, 2);
+            cluster.kafka().grow(INPUT, partitions);
             pass(30);
         }
 
         String keyIn(int partition) {
+            int partitions = cluster.kafka().partitions(INPUT).size();
             return IntStream.range(0, 99)
                     .mapToObj(number -> "k" + number)
-                    .filter(key -> scenario.partitionOf(key, 2) == partition)
+                    .filter(key -> scenario.partitionOf(key, partitions) == partition)
                     .findFirst()
                     .orElseThrow();
         }
 
         List<Long> resultsOf(Outage outage) {
-            during(outage, () -> {
-                for (int round = 2; round <= ROUNDS; round++) {
-                    price("key", "" + round);
-                    send(keyIn(0), "" + round);
-                    send(keyIn(0), LATE);
-                    send(keyIn(1), "" + round);
-                    pass(1);
-                }
-            });
+            during(outage, () -> sendRounds(2, ROUNDS));
+            return results();
+        }
+
+        void sendRounds(int first, int last) {
+            for (int round = first; round <= last; round++) {
+                price("key", "" + round);
+                sendEventsOf(round);
+                pass(1);
+            }
+        }
+
+        void sendEventsOf(int round) {
+            send(keyIn(0), "" + round);
+            send(keyIn(0), LATE);
+            for (int added = 1; added < cluster.kafka().partitions(INPUT).size(); added++) {
+                send(keyIn(added), "" + round);
+            }
+        }
+
+        Staged withLargeRecordsIn(int... partitions) {
+            List<String> keys = IntStream.of(partitions).mapToObj(this::keyIn).toList();
+            cluster.kafka().countAsLarge(INPUT, entry -> keys.contains(Codecs.STRING.decode(entry.key(), 0, entry.key().length)));
+            return this;
+        }
+
+        List<Long> results() {
             assertThat(problems()).isEmpty();
             return counts();
         }
@@ -84,12 +111,65 @@ class LookupsAfterAGrowthTest {
 
     @Test
     void aKeysEventsAndTimersSeeTheirOwnRowsInABacklog() {
-        assertBacklogsAreLikeCalm(false);
+        assertBacklogsAreLikeCalm(outage -> new Staged(false).resultsOf(outage));
     }
 
     @Test
     void soTheyDoBehindAKeyBy() {
-        assertBacklogsAreLikeCalm(true);
+        assertBacklogsAreLikeCalm(outage -> new Staged(true).resultsOf(outage));
+    }
+
+    @Test
+    void soTheyDoIfTheAddedPartitionHasLargeRecords() {
+        assertBacklogsAreLikeCalm(outage -> new Staged(false).withLargeRecordsIn(1).resultsOf(outage));
+    }
+
+    @Test
+    void soTheyDoIfTheHomePartitionHasLargeRecords() {
+        assertBacklogsAreLikeCalm(outage -> new Staged(false).withLargeRecordsIn(0).resultsOf(outage));
+    }
+
+    /** The worker has loans for four of them at a time. */
+    @Test
+    void soTheyDoIfMorePartitionsHaveLargeRecordsThanThereAreLoans() {
+        assertBacklogsAreLikeCalm(outage -> new Staged(false, 6).withLargeRecordsIn(0, 1, 2, 3, 4, 5).resultsOf(outage));
+    }
+
+    /** Only a job with a backlog sees that the events after the leap go back, and asks. */
+    @Test
+    void soTheyDoIfTheAddedPartitionStopsBeforeALeap() {
+        assertBacklogsAreLikeCalm(outage -> {
+            Staged job = new Staged(false);
+            job.during(outage, () -> {
+                job.sendRounds(2, 8);
+                job.send(job.keyIn(1), "70000");
+                job.pass(1);
+                job.sendRounds(9, ROUNDS);
+            });
+            if (outage != StagedPrices.Outage.NONE) {
+                assertThat(job.problems()).anyMatch(text -> text.contains("believe-time"));
+                job.order(new Remedy.BelieveTime(CallSite.ofRecord("in", new Partition(StagedCounts.INPUT, 1), 7), false));
+                job.pass(30);
+            }
+            return job.results();
+        });
+    }
+
+    /** The added partition has a record before the cut of the growth, and then pauses for its floor. */
+    @Test
+    void soTheyDoIfTheInputGrowsInTheBacklog() {
+        assertBacklogsAreLikeCalm(outage -> {
+            Staged job = new Staged(false, 1);
+            job.during(outage, () -> {
+                job.sendRounds(2, 8);
+                job.price("key", "9");
+                job.cluster.kafka().grow(StagedCounts.INPUT, 2);
+                job.send(job.keyIn(1), "9");
+                job.pass(1);
+                job.sendRounds(10, ROUNDS);
+            });
+            return job.results();
+        });
     }
 
     /** Its first event has a sender that has yet to learn of the growth, and lies behind more than one read takes. */
@@ -112,12 +192,12 @@ class LookupsAfterAGrowthTest {
                 .containsExactly(7 * PER_ROUND + 1, 8 * PER_ROUND + 1);
     }
 
-    private static void assertBacklogsAreLikeCalm(boolean isBehindAKeyBy) {
-        List<Long> calm = new Staged(isBehindAKeyBy).resultsOf(StagedPrices.Outage.NONE);
+    private static void assertBacklogsAreLikeCalm(Function<StagedPrices.Outage, List<Long>> results) {
+        List<Long> calm = results.apply(StagedPrices.Outage.NONE);
 
         assertThat(calm).contains(5 * PER_ROUND + 5, -5 * PER_ROUND + 6);
         for (StagedPrices.Outage outage : List.of(StagedPrices.Outage.PAUSE, StagedPrices.Outage.FAILOVER)) {
-            assertThat(new Staged(isBehindAKeyBy).resultsOf(outage))
+            assertThat(results.apply(outage))
                     .as("after a %s", outage)
                     .containsExactlyInAnyOrderElementsOf(calm);
         }

@@ -1,11 +1,13 @@
 package dev.tidewater.verify.sim.ports;
 
 import dev.tidewater.engine.port.Flaws;
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Records;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Lays out the answer to a read, with the slack in its columns and its data that the port allows. */
@@ -16,13 +18,23 @@ final class RecordColumns {
 
     private final List<Row> rows = new ArrayList<>();
     final Flaws flaws = new Flaws();
+    private final Predicate<Entry> isLarge;
     private int bytes;
+    private int nextRecordBytes;
 
-    /** Returns false, and adds nothing, if the record is not the first and does not fit. */
+    RecordColumns(Predicate<Entry> isLarge) {
+        this.isLarge = isLarge;
+    }
+
+    /** Returns false, and adds nothing, if the record does not fit. The first always does, unless it counts as large. */
     boolean add(long offset, long millis, Entry entry, int maxBytes) {
         byte[] headers = OutputRecords.encodeHeaders(entry.headers());
         int size = headers.length + Math.max(length(entry.key()), 0) + Math.max(length(entry.value()), 0) + 2 * PADDING;
-        if (!rows.isEmpty() && bytes + size > maxBytes) {
+        if (isLarge.test(entry) && (!rows.isEmpty() || maxBytes < Log.MAX_RECORD_BYTES)) {
+            nextRecordBytes = Log.MAX_RECORD_BYTES;
+            return false;
+        }
+        if (!rows.isEmpty() && (bytes + size > maxBytes || isLarge.test(rows.getFirst().entry))) {
             return false;
         }
         bytes += size;
@@ -44,7 +56,7 @@ final class RecordColumns {
                 endOffset,
                 leaderEpoch,
                 List.of(),
-                0,
+                nextRecordBytes,
                 List.of(),
                 Records.Seal.NONE,
                 new int[room]);

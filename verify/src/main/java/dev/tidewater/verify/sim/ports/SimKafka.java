@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** A Kafka cluster. Each broker leads some partitions, which are out of reach for as long as it is. */
 public final class SimKafka {
@@ -41,6 +42,7 @@ public final class SimKafka {
 
     private long tombstoneRetentionMillis = 86_400_000;
     private boolean readsFromFollowers;
+    private final Map<String, Predicate<Entry>> largeRecords = new HashMap<>();
     private long lastProducerId;
     private long lastTopicId;
 
@@ -133,6 +135,15 @@ public final class SimKafka {
 
     boolean readsFromFollowers() {
         return readsFromFollowers;
+    }
+
+    /** Some of a topic's records count as the largest that can be read whole, so a worker needs a loan for each. They take no such memory. */
+    public void countAsLarge(String topic, Predicate<Entry> which) {
+        largeRecords.put(topic, which);
+    }
+
+    Predicate<Entry> largeRecordsOf(String topic) {
+        return largeRecords.getOrDefault(topic, _ -> false);
     }
 
     public TopicId idOf(String topic) {

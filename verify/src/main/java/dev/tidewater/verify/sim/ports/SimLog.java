@@ -162,12 +162,16 @@ public final class SimLog implements Log {
 
     @Override
     public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
-        readOn(partition, offset, Records.NO_EPOCH, maxBytes, then);
+        read(partition, offset, Records.NO_EPOCH, maxBytes, _ -> false, then);
     }
 
     @Override
     public void readOn(
             Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
+        read(partition, offset, leaderEpoch, maxBytes, kafka.largeRecordsOf(partition.topic()), then);
+    }
+
+    private void read(Partition partition, long offset, int leaderEpoch, int maxBytes, Predicate<Entry> isLarge, Consumer<Result<Records>> then) {
         call(
                 partition,
                 then,
@@ -175,6 +179,7 @@ public final class SimLog implements Log {
                         offset,
                         leaderEpoch,
                         maxBytes,
+                        isLarge,
                         result -> answer.accept(
                                 leader.isFrozen() && result instanceof Result.Failed
                                         ? unconfirmed(partition)

@@ -26,6 +26,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -484,15 +485,16 @@ public final class SimPartition {
         return records.servedIn(leaderEpoch()).stampedByBroker(ownClockLagMillis.isPresent());
     }
 
-    void read(long offset, int namedEpoch, int maxBytes, Consumer<Result<Records>> then) {
+    /** @param isLarge which records are given only by themselves, and only to a read that has room for the largest */
+    void read(long offset, int namedEpoch, int maxBytes, Predicate<Entry> isLarge, Consumer<Result<Records>> then) {
         if (offset < hidden.stableEnd(extent().end()) || offset > endOf(batches.size())) {
-            then.accept(fetch(offset, namedEpoch, maxBytes).map(this::asServed));
+            then.accept(fetch(offset, namedEpoch, maxBytes, isLarge).map(this::asServed));
             return;
         }
         Runnable answer = new Runnable() {
             @Override
             public void run() {
-                then.accept(fetch(offset, namedEpoch, maxBytes).map(SimPartition.this::asServed));
+                then.accept(fetch(offset, namedEpoch, maxBytes, isLarge).map(SimPartition.this::asServed));
             }
         };
         readers.add(answer);
@@ -503,7 +505,7 @@ public final class SimPartition {
         });
     }
 
-    private Result<Records> fetch(long offset, int namedEpoch, int maxBytes) {
+    private Result<Records> fetch(long offset, int namedEpoch, int maxBytes, Predicate<Entry> isLarge) {
         if (offset < start) {
             return Result.failed(Result.Fault.TRIMMED, name + " starts at " + start + ", after " + offset);
         }
@@ -521,7 +523,7 @@ public final class SimPartition {
         }
         // A fetch may stop short of its limit, as at the end of a segment.
         int mostBatches = world.dice().chance(0.2) ? world.dice().between(1, 8) : Integer.MAX_VALUE;
-        RecordColumns columns = new RecordColumns();
+        RecordColumns columns = new RecordColumns(isLarge);
         long next = offset;
         int epoch = epochAt(offset);
         for (int i = firstEndingAfter(batches, offset); i < replicatedBatches && mostBatches-- > 0; i++) {
@@ -534,7 +536,7 @@ public final class SimPartition {
                     at++) {
                 if (!hidden.isRemoved(at)
                         && !columns.add(at, batch.millis(), batch.entries().get((int) (at - batch.base())), maxBytes)) {
-                    return Result.ok(columns.finish(at, extent().end(), epoch));
+                    return Result.ok(columns.finish(at, extent().end(), at > offset ? epoch : Records.NO_EPOCH));
                 }
                 if (hidden.isCompacted(at)) {
                     columns.flaws.add(Records.Flaw.Kind.REMOVED, at, at + 1);
