@@ -21,12 +21,20 @@ Records are ordered by their cuts, and not by their windows' times. A leap of th
 Only a range that has timers, event time and several sources, on the way to a lookup, pays anything. While its tables are quiet, no record waits. After a change, a record waits until the other sources have been read up to its arrival.
 So an open transaction or an outage in an added partition now delays the home's events too. The range's watermark waited for those already. The cost in processor time was not measured.
 
-## Where the home still goes first
-- Within a gap, where a timer sees the gap's end anyway.
-- While an added partition stands before a record whose time is in doubt, as it does in a job that keeps up.
-- While it stands before a record that is larger than its share of the input's memory. That is read only once the home has caught up, since a range that held it could keep others from theirs.
+So does a record whose time is in doubt, until it is answered for. Within a gap the home still goes first, since a timer there sees the gap's end anyway.
+
+## Records that need a loan
+A record that is larger than its source's share of memory is read with a loan from the worker's pool. At first the order left such a source out ([KN4c](../bugs/bug-KN4c-a-partition-that-stands-still.md)). Again only the last option was built.
+
+| option | verdict |
+| --- | --- |
+| Read it, and keep it until its turn. | Ranges would hold every loan while they wait for records that need one. |
+| Let one range have a loan for each of its sources. | That is 20 MiB for each partition that a growth has added. |
+| Find its window by its offset, without reading it. | A read that stops before it tells neither its leader epoch nor, behind a gap, its offset. |
+| Read it, keep its offset and epoch, and read it again once it has been promised its turn. | Chosen. No loan is held for a record that waits for another to be read. Such a range fetches each large record twice. |
 
 ## Wrong guesses
 **"Records with one cut may go in any order."** The later of two could not pass its gate, so the home went first with a new cut, a second ahead of the other. The twins found that in 2 of 100 seeds.
 
 **"A partition whose watermark refuses a record stands still in calm too, so there is no need to wait for it."** The rule also pauses for a moment in a backlog, to look ahead for a leap. The home then ran seven rounds ahead in `LookupsAfterAGrowthTest`.
+It was wrong for a lasting stop too, since a job with a backlog asks about leaps that one which keeps up believes.

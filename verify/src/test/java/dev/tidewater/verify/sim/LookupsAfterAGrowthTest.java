@@ -99,7 +99,9 @@ class LookupsAfterAGrowthTest {
 
         Staged withLargeRecordsIn(int... partitions) {
             List<String> keys = IntStream.of(partitions).mapToObj(this::keyIn).toList();
-            cluster.kafka().countAsLarge(INPUT, entry -> keys.contains(Codecs.STRING.decode(entry.key(), 0, entry.key().length)));
+            cluster.kafka()
+                    .countAsLarge(
+                            INPUT, entry -> keys.contains(Codecs.STRING.decode(entry.key(), 0, entry.key().length)));
             return this;
         }
 
@@ -121,18 +123,21 @@ class LookupsAfterAGrowthTest {
 
     @Test
     void soTheyDoIfTheAddedPartitionHasLargeRecords() {
-        assertBacklogsAreLikeCalm(outage -> new Staged(false).withLargeRecordsIn(1).resultsOf(outage));
+        assertBacklogsAreLikeCalm(
+                outage -> new Staged(false).withLargeRecordsIn(1).resultsOf(outage));
     }
 
     @Test
     void soTheyDoIfTheHomePartitionHasLargeRecords() {
-        assertBacklogsAreLikeCalm(outage -> new Staged(false).withLargeRecordsIn(0).resultsOf(outage));
+        assertBacklogsAreLikeCalm(
+                outage -> new Staged(false).withLargeRecordsIn(0).resultsOf(outage));
     }
 
     /** The worker has loans for four of them at a time. */
     @Test
     void soTheyDoIfMorePartitionsHaveLargeRecordsThanThereAreLoans() {
-        assertBacklogsAreLikeCalm(outage -> new Staged(false, 6).withLargeRecordsIn(0, 1, 2, 3, 4, 5).resultsOf(outage));
+        assertBacklogsAreLikeCalm(outage ->
+                new Staged(false, 6).withLargeRecordsIn(0, 1, 2, 3, 4, 5).resultsOf(outage));
     }
 
     /** Only a job with a backlog sees that the events after the leap go back, and asks. */
@@ -148,7 +153,8 @@ class LookupsAfterAGrowthTest {
             });
             if (outage != StagedPrices.Outage.NONE) {
                 assertThat(job.problems()).anyMatch(text -> text.contains("believe-time"));
-                job.order(new Remedy.BelieveTime(CallSite.ofRecord("in", new Partition(StagedCounts.INPUT, 1), 7), false));
+                job.order(new Remedy.BelieveTime(
+                        CallSite.ofRecord("in", new Partition(StagedCounts.INPUT, 1), 7), false));
                 job.pass(30);
             }
             return job.results();
@@ -197,9 +203,7 @@ class LookupsAfterAGrowthTest {
 
         assertThat(calm).contains(5 * PER_ROUND + 5, -5 * PER_ROUND + 6);
         for (StagedPrices.Outage outage : List.of(StagedPrices.Outage.PAUSE, StagedPrices.Outage.FAILOVER)) {
-            assertThat(results.apply(outage))
-                    .as("after a %s", outage)
-                    .containsExactlyInAnyOrderElementsOf(calm);
+            assertThat(results.apply(outage)).as("after a %s", outage).containsExactlyInAnyOrderElementsOf(calm);
         }
     }
 }

@@ -96,9 +96,9 @@ final class InputTurns implements TurnSource, Arrivals {
     }
 
     @Override
-    public @Nullable RecordWindow windowOf(InputQueue source, InputBatch batch, int index) {
-        return turnsOf(source).advanceThrough(batch.records().offsets()[index])
-                ? ends.windows().find(batch.partition(), batch.records(), index)
+    public @Nullable RecordWindow windowOf(InputQueue source, long offset, int leaderEpoch) {
+        return turnsOf(source).advanceThrough(offset)
+                ? ends.windows().find(source.range().partition(), offset, leaderEpoch)
                 : null;
     }
 
@@ -116,8 +116,15 @@ final class InputTurns implements TurnSource, Arrivals {
 
     @Override
     public Optional<Boolean> surelyPrecedes(
-            InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks) {
-        return ends.windows().surelyPrecedes(batch, index, other.range().partition(), otherOffset, readsTicks);
+            InputQueue source, long offset, int leaderEpoch, InputQueue other, long otherOffset, boolean readsTicks) {
+        return ends.windows()
+                .surelyPrecedes(
+                        source.range().partition(),
+                        offset,
+                        leaderEpoch,
+                        other.range().partition(),
+                        otherOffset,
+                        readsTicks);
     }
 
     @Override

@@ -10,9 +10,9 @@ public interface Arrivals {
     /** They are not below feature level 3. */
     boolean areRecorded();
 
-    /** That of a source's record. It is null until the turns of the record and of all before it are known. */
+    /** That of a source's record, or of the next that it will read. It is null until the turns of all that it has read up to there are known. */
     @Nullable
-    RecordWindow windowOf(InputQueue source, InputBatch batch, int index);
+    RecordWindow windowOf(InputQueue source, long offset, int leaderEpoch);
 
     /** Where the records end that share the window of one which has been found. */
     long endOfWindowAt(InputQueue source, long offset);
@@ -26,7 +26,7 @@ public interface Arrivals {
      * @param readsTicks whether to look beyond what the range has seen itself
      */
     Optional<Boolean> surelyPrecedes(
-            InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks);
+            InputQueue source, long offset, int leaderEpoch, InputQueue other, long otherOffset, boolean readsTicks);
 
     /** The highest watermark that is known to need no turn beyond a cut, apart from those that were due before a time. */
     long watermarkWithin(TableCut cut, long dueMillis);

@@ -16,16 +16,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A record whose cut the range has reached goes on at once, so while the tables are quiet nothing waits. Any other waits until no source can
  * have one with an earlier cut. A key's order comes first: a record passes its {@link GenerationGate} only if it is proven to have come before all
  * that the earlier sources have left. Otherwise those go first.
+ *
+ * <p>A large record must not wait in memory, since the loan for it may be the one that an earlier record needs. So its source takes only a
+ * {@linkplain InputQueue.Glimpse glimpse} of it, which is enough to find its place. It is read again once it has been promised its turn.
  */
 final class CutOrder {
-    /** A source's next records that share a window. They end before this place in its first batch that has not had all its turns. */
-    record Run(SourceQueue source, InputQueue.Share share, int until, RecordWindow window) {
-        private int lastIndex() {
-            return share.indices[until - 1];
-        }
-
+    /**
+     * A source's next records that share a window, or the large record that it stands before.
+     *
+     * @param until where they end in its first batch that has not had all its turns, or 0 if it has none
+     */
+    record Run(SourceQueue source, int until, long lastOffset, int leaderEpoch, RecordWindow window) {
         private boolean isCleared() {
-            return source.source.generation() == 0 || share.offsetOf(until - 1) < source.queue.clearedUntil;
+            return source.source.generation() == 0
+                    || lastOffset < source.queue.clearedUntil
+                    || lastOffset == source.queue.promisedOffset;
         }
 
         /** Of two with one cut, the earlier is the likelier to pass its gate. */
@@ -93,22 +98,35 @@ final class CutOrder {
         othersAfterMillis = Long.MAX_VALUE;
         for (SourceQueue source : sources) {
             InputQueue.Share share = source.next();
-            Run head = share == null ? null : headOf(source, share);
+            InputQueue.Glimpse large = source.queue.recordAwaitingTurn();
+            Run head = share != null ? headOf(source, share) : large != null ? headOf(source, large) : null;
             if (head != null) {
                 heads.add(head);
-            } else if (share != null) {
+            } else if (share != null || large != null) {
                 othersAfterMillis = WatermarkRule.NONE;
             } else {
                 long afterMillis = arrivals.unreadAfterMillis(source.queue);
                 othersAfterMillis =
-                        source.queue.standsStill() ? othersAfterMillis : Math.min(othersAfterMillis, afterMillis);
+                        isPausedForAHead(source) ? othersAfterMillis : Math.min(othersAfterMillis, afterMillis);
             }
         }
     }
 
+    /** Such a head came before the cut of a growth, and all that this source has left came after it. Earlier generations' are found first. */
+    private boolean isPausedForAHead(SourceQueue source) {
+        return source.queue.isPausedForFloor()
+                && heads.stream().anyMatch(head -> source.floorAwaits.contains(head.source));
+    }
+
+    private @Nullable Run headOf(SourceQueue source, InputQueue.Glimpse large) {
+        RecordWindow window = arrivals.windowOf(source.queue, large.offset(), large.leaderEpoch());
+        return window == null ? null : new Run(source, 0, large.offset(), large.leaderEpoch(), window);
+    }
+
     private @Nullable Run headOf(SourceQueue source, InputQueue.Share share) {
         int from = source.admittedOfNext;
-        RecordWindow window = arrivals.windowOf(source.queue, share.batch, share.indices[from]);
+        int leaderEpoch = share.batch.records().leaderEpoch();
+        RecordWindow window = arrivals.windowOf(source.queue, share.offsetOf(from), leaderEpoch);
         if (window == null) {
             return null;
         }
@@ -117,7 +135,7 @@ final class CutOrder {
         while (until < share.count && share.offsetOf(until) < endOffset) {
             until++;
         }
-        return new Run(source, share, until, window);
+        return new Run(source, until, share.offsetOf(until - 1), leaderEpoch, window);
     }
 
     /** The run itself, or an earlier source's that must go before it, or null if it has to wait. */
@@ -131,7 +149,12 @@ final class CutOrder {
             // Ticks are worth reading only if the other's turn would do harm.
             boolean readsTicks = head != null && run.seesLessThan(head);
             Optional<Boolean> precedes = arrivals.surelyPrecedes(
-                    run.share.batch, run.lastIndex(), earlier.queue, earlier.admittedUntil(), readsTicks);
+                    run.source.queue,
+                    run.lastOffset,
+                    run.leaderEpoch,
+                    earlier.queue,
+                    earlier.admittedUntil(),
+                    readsTicks);
             if (!precedes.orElse(false)) {
                 return precedes.isEmpty() || head == null || mayBeOvertaken(head) ? null : throughGate(head);
             }

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -45,6 +46,7 @@ final class CutPassage {
         this.backoff = new Backoff(loop);
         for (SourceQueue source : own) {
             source.queue.awaitsFloor = true;
+            source.floorAwaits = Collections.unmodifiableList(uncounted);
         }
         // Every later epoch of the range comes here too, and keeps what it has read of its home partition before it
         // began.
@@ -76,6 +78,10 @@ final class CutPassage {
             }
         }
         return hasAdvanced;
+    }
+
+    void approachFloor() {
+        own.forEach(SourceQueue::approachFloor);
     }
 
     boolean isDone() {

@@ -323,8 +323,7 @@ public final class InputFetcher {
                     read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
                 } else if (queue.nextRecordBytes() > readBytes) {
                     queue.largeRecordOffset = queue.readOffset();
-                    // A range that cannot get to the record at once would only keep others waiting.
-                    if (queue.hasStarted() && queue.isEmpty() && queue.readOffset() < queue.clearedUntil) {
+                    if (queue.canUseLoan()) {
                         queue.loanTicket = queue.loanTicket == 0 ? ++loanTickets : queue.loanTicket;
                         borrowers.add(queue);
                     }
@@ -428,6 +427,7 @@ public final class InputFetcher {
         if (!mayTakeRecords(queue)
                 || deletedRows.isScanning(queue.partition())
                 || !(borrowsRoom || hasRoomIn(queue))
+                || queue.recordAwaitingTurn() != null
                 || now < queue.retryAtNanos) {
             return false;
         }

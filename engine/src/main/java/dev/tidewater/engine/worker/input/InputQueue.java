@@ -25,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedCollection;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class InputQueue implements RangeInput {
     /** A watermark that holds if the partition has no record at this offset. */
     record IdleClaim(InputQueue queue, long offset, long watermark) {}
+
+    /** A record that it has read only to learn where it lies. */
+    record Glimpse(long offset, int leaderEpoch) {}
 
     /** The range's records in one batch. */
     static final class Share {
@@ -134,9 +138,6 @@ public final class InputQueue implements RangeInput {
     /** Whether the last read gave nothing although the partition goes on, as it does at an open transaction. */
     private boolean heldBack;
 
-    /** The offset of a record that its watermark's rule has last refused to pass, unless that was only for a moment. */
-    private long refusedOffset = Long.MIN_VALUE;
-
     /** The mean size of the records in the last answer, if that found the queue empty and was taken whole. Otherwise it is 0. */
     int awaitedRecordBytes;
 
@@ -165,6 +166,14 @@ public final class InputQueue implements RangeInput {
 
     /** Where it last stood before a record that needs more room than its share. */
     long largeRecordOffset = Long.MIN_VALUE;
+
+    /** Whether its range goes by a {@link CutOrder}, so that it keeps no large record before that has been promised its turn. */
+    BooleanSupplier isOrdered = () -> false;
+
+    private @Nullable Glimpse glimpse;
+
+    /** The offset of the last large record that has been promised its turn. */
+    long promisedOffset = Long.MIN_VALUE;
 
     /** Its place in the line for room for a large record, or 0. */
     long loanTicket;
@@ -208,6 +217,8 @@ public final class InputQueue implements RangeInput {
         SourceFloor floor = checkpoint.source().floor().orElse(SourceFloor.NONE);
         readOfPartition = isAdded ? Watermark.of(SourceFloor.Point.highestAt(readOffset, floor.ofPartition())) : null;
         nextRecordBytes = 0;
+        glimpse = null;
+        promisedOffset = Long.MIN_VALUE;
         problem = Optional.empty();
         retryAtNanos = Long.MIN_VALUE;
         reading = RangeStatus.Reading.UNKNOWN;
@@ -638,11 +649,20 @@ public final class InputQueue implements RangeInput {
         return Math.max(endOffset, readOffset) - readOffset;
     }
 
-    /** Whether it has stopped before a record whose time is in doubt, or cannot read on until its range's other sources have. */
-    boolean standsStill() {
-        boolean awaitsOthers = (awaitsFloor && readOffset >= pauseOffset)
-                || (readOffset == largeRecordOffset && (loanTicket != 0 || readOffset >= clearedUntil));
-        return readOffset == refusedOffset || awaitsOthers;
+    boolean isPausedForFloor() {
+        return awaitsFloor && readOffset >= pauseOffset;
+    }
+
+    /** The large record that it stands before, if it has had a glimpse of that and must not read it again yet. */
+    @Nullable
+    Glimpse recordAwaitingTurn() {
+        boolean awaits = glimpse != null && glimpse.offset == readOffset && promisedOffset != readOffset;
+        return awaits && isOrdered.getAsBoolean() ? glimpse : null;
+    }
+
+    /** A range that cannot get to a large record at once would only keep others waiting. It gives back at once one that it only looks at. */
+    boolean canUseLoan() {
+        return hasStarted() && isEmpty() && (isOrdered.getAsBoolean() || readOffset < clearedUntil);
     }
 
     /** Until it has seen the end of its partition, it may be. */
@@ -685,6 +705,14 @@ public final class InputQueue implements RangeInput {
         checkedVisit = records.seal().visit();
         reading = RangeStatus.Reading.WELL;
         problem = Optional.empty();
+        if (takesOnlyAGlimpseOf(batch)) {
+            readOffset = records.offsets()[0];
+            largeRecordOffset = readOffset;
+            glimpse = new Glimpse(readOffset, records.leaderEpoch());
+            readEnds = readEnds.after(records);
+            awaitedRecordBytes = 0;
+            return;
+        }
         nextRecordBytes = records.nextRecordBytes();
         heldBack =
                 batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
@@ -711,6 +739,16 @@ public final class InputQueue implements RangeInput {
             rule.wasGrantedAt(openedJobNanos);
             idleWatermark = rule.atEnd(batch.askedMillis(), batch.readJobNanos());
         }
+    }
+
+    private boolean takesOnlyAGlimpseOf(InputBatch batch) {
+        Records records = batch.records();
+        return readOffset == largeRecordOffset
+                && readOffset != promisedOffset
+                && readOffset == batch.fromOffset()
+                && records.count() > 0
+                && records.offsets()[0] < pauseOffset
+                && isOrdered.getAsBoolean();
     }
 
     /**
@@ -795,7 +833,6 @@ public final class InputQueue implements RangeInput {
                 after = whole && !PreloadOffsets.contains(offset) ? clock.after(records, i) : WatermarkRule.NONE;
             }
             if (after == WatermarkRule.HOLD) {
-                refusedOffset = clock.holdsBriefly() ? Long.MIN_VALUE : offset;
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;
@@ -806,7 +843,6 @@ public final class InputQueue implements RangeInput {
             // Before the cut, what it has from its range must not lengthen a step or hide a leap.
             Watermark measuredFrom = awaitsFloor && readOfPartition != null ? readOfPartition : before;
             if (offset >= readOffset && clock.questions(measuredFrom, after, records, i, keepingUp.hasMet(offset))) {
-                refusedOffset = clock.holdsBriefly() ? Long.MIN_VALUE : offset;
                 untilOffset = offset;
                 readAgainLater(batch, clock);
                 break;

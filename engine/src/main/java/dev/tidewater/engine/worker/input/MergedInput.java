@@ -107,6 +107,7 @@ public final class MergedInput implements RangeInput {
                         .sorted(Comparator.comparingInt(each -> each.source.generation()))
                         .toList(),
                 arrivals);
+        sources.forEach(source -> source.queue.isOrdered = arrivals::areRecorded);
     }
 
     /** Takes back every turn. The caller starts each queue again at its position. */
@@ -136,6 +137,7 @@ public final class MergedInput implements RangeInput {
     public void beginTurn() {
         if (!passages.isEmpty()) {
             passCuts();
+            passages.forEach(CutPassage::approachFloor);
         }
         if (order != null && order.isInUse()) {
             admitIn(order);
@@ -156,7 +158,12 @@ public final class MergedInput implements RangeInput {
             next = byCuts.takeNext();
             raiseFrontier(byCuts.watermarkLimit());
             if (next != null) {
-                giveTurn(next.source(), next.share(), next.until());
+                InputQueue.Share share = next.source().next();
+                if (share == null) {
+                    next.source().queue.promisedOffset = next.lastOffset();
+                } else {
+                    giveTurn(next.source(), share, next.until());
+                }
             }
         } while (next != null);
     }
@@ -240,6 +247,7 @@ public final class MergedInput implements RangeInput {
         if (head.share.taken == head.share.count) {
             head.source.admitted--;
         }
+        passages.forEach(CutPassage::approachFloor);
     }
 
     @Override

@@ -2,8 +2,12 @@ package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.storage.checkpoint.SourceFloor;
+import dev.tidewater.engine.time.WatermarkRule;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One source of a {@link MergedInput}. The first of its queue's batches have been given their turns, and the rest wait for one. */
@@ -19,6 +23,9 @@ final class SourceQueue {
 
     /** Absent for the home partition, and until a source that was added without a cut has first been committed with one. */
     Optional<SourceFloor> floor = Optional.empty();
+
+    /** The earlier sources that have yet to come to the cut of its growth, as its {@link CutPassage} keeps them. */
+    List<SourceQueue> floorAwaits = List.of();
 
     SourceQueue(Source source, InputQueue queue) {
         this.source = source;
@@ -62,10 +69,34 @@ final class SourceQueue {
         return next == null ? queue.readOffset() : next.offsetOf(admittedOfNext);
     }
 
-    /** The source's own watermark at that offset. */
+    /** The source's watermark at that offset. */
     long watermark() {
         InputQueue.Share next = next();
+        if (next == null && anticipatesFloor()) {
+            return Math.max(queue.readWatermark(), leastFloor(SourceQueue::watermark));
+        }
         return next == null || next.before == null ? queue.readWatermark() : next.before[admittedOfNext].millis();
+    }
+
+    /** Raises the watermark at its position as far as the others' positions allow, so that no checkpoint is behind its range's timers. */
+    void approachFloor() {
+        if (queue.isEmpty() && anticipatesFloor()) {
+            queue.raiseWatermark(leastFloor(earlier -> earlier.queue.watermark()));
+        }
+    }
+
+    /** In a {@link CutOrder} it must not hold up the timers from before its growth, which had fired by then in a range that kept up. */
+    private boolean anticipatesFloor() {
+        return queue.isPausedForFloor() && queue.isOrdered.getAsBoolean();
+    }
+
+    /** The floor will be no lower, since watermarks only rise. */
+    private long leastFloor(ToLongFunction<SourceQueue> watermarkOf) {
+        return LongStream.concat(
+                        floor.flatMap(SourceFloor::atCut).stream().mapToLong(Long::longValue),
+                        floorAwaits.stream().mapToLong(watermarkOf))
+                .min()
+                .orElse(WatermarkRule.NONE);
     }
 
     /** Whether it has come upon a record of the range, or one too large to look at, that ends beyond an offset. */

@@ -127,11 +127,9 @@ public final class RecordWindows {
      * @return empty while ticks are being read
      */
     public Optional<Boolean> surelyPrecedes(
-            InputBatch batch, int index, int otherPartition, long otherOffset, boolean readsTicks) {
-        SourceWindows own = of(batch.partition());
+            int partition, long offset, int leaderEpoch, int otherPartition, long otherOffset, boolean readsTicks) {
+        SourceWindows own = of(partition);
         SourceWindows other = of(otherPartition);
-        long offset = batch.records().offsets()[index];
-        int leaderEpoch = batch.records().leaderEpoch();
         boolean isSure = other.wasLackingAfter(otherOffset, own.firstSeen(offset, leaderEpoch));
         return isSure || !readsTicks
                 ? Optional.of(isSure)

@@ -171,7 +171,13 @@ public final class SimLog implements Log {
         read(partition, offset, leaderEpoch, maxBytes, kafka.largeRecordsOf(partition.topic()), then);
     }
 
-    private void read(Partition partition, long offset, int leaderEpoch, int maxBytes, Predicate<Entry> isLarge, Consumer<Result<Records>> then) {
+    private void read(
+            Partition partition,
+            long offset,
+            int leaderEpoch,
+            int maxBytes,
+            Predicate<Entry> isLarge,
+            Consumer<Result<Records>> then) {
         call(
                 partition,
                 then,

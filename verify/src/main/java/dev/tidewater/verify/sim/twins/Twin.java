@@ -31,6 +31,7 @@ import dev.tidewater.verify.sim.world.World;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class Twin {
     /** The script begins this long after the world, so that a job can be at work by then. */
     public static final Duration HEAD_START = Duration.ofSeconds(5);
 
+    private static final int LARGE_ONE_IN = 10;
     private static final Logger LOG = LoggerFactory.getLogger(Twin.class);
 
     final World world;
@@ -84,6 +86,11 @@ public final class Twin {
         }
         Script.TOPICS.forEach(topic -> cluster.kafka().grow(topic, scenario.partitions()));
         cluster.kafka().grow(Script.TARIFFS, 1);
+        // In half of these scripts some uses need a loan.
+        if (Trait.EVENTS_AND_TIMERS_AFTER_A_GROWTH.isIn(recipe)
+                && script.records().size() % 2 == 0) {
+            cluster.kafka().countAsLarge(Script.USES, entry -> Arrays.hashCode(entry.value()) % LARGE_ONE_IN == 0);
+        }
         script.records().forEach(sent -> at(sent.arrivalMillis(), () -> send(sent)));
         script.growth().ifPresent(growth -> {
             int count = growth.isByOne() ? scenario.partitions() + 1 : 2 * scenario.partitions();
