@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,9 +43,7 @@ class PulsesTest extends StagedFleet {
 
     @Test
     void aWorkerWithTroubleReportsWithEveryBeat() {
-        cluster.kafka().broker(0).pause();
-        cluster.kafka().broker(1).pause();
-        cluster.kafka().broker(2).pause();
+        var _ = cluster.kafka().takeOffline(Cluster.TOPICS.journal());
         world.timeline().runFor(SECONDS);
         heard.clear();
         world.timeline().runFor(900 * MILLIS);
