@@ -5,7 +5,7 @@ The next target has 1,600 workers in three zones, and 2,500 in the simulator. An
 the leader needed 0.52 cores in calm, with steps of 0.7 s. A lost zone took 31 s, and after a restart [the controllers deposed each other](../bugs/bug-FL20-leaders-depose-each-other.md) for over a minute.
 `simulate --fleet` saw none of it, since its controllers computed in no time.
 
-The roofline is low. 2,500 workers send 10,000 heartbeats a second, and merely hearing one takes 2 to 3 µs, which is 0.03 cores. All the rest is the leader's choice.
+The roofline is low. 2,500 workers send 10,000 heartbeats a second, and we guess that merely hearing one takes 3 µs, which is 0.03 cores. All the rest is the leader's choice.
 
 ## The tool
 Each controller's steps are timed by its thread's processor time, and with `--charge` that time passes as simulated time. The thread takes turns between mail and timers as the real one does.
@@ -24,10 +24,12 @@ All runs are single, on four cores that other work kept busy, so processor times
 | no walk for each message; outputs not scattered | 960 | 0.28 | 30 | 10.8 s at 0.49 | 14.5 s at 0.45 |
 | the same, with 40 files | 2,500 | 0.92 | 593 | not run | the simulator filled its 10 GB |
 | ticks that follow changes, the audit in a task, packed ends, pulses | 2,500 | 0.32 | 91 | 13.5 s at 0.92 | 13.8 s at 0.46 |
-FINAL_ROWS
 
-Kafka is away for 10 s of a lost zone, and for 3 s of a restart. The first two rows differ in their load too, so only the leader's profile says what the first change gained.
-It had spent 54% of a lost zone gathering checkups, and half of a restart on joins.
+The aims were 0.25 cores, 100 ms and 15 s, so **the calm misses its aim**. What is left of it is decoding reports (29%, half of that the names of files), `status` (19%) and the second's reading of the load (15%).
+The last row is of a build in which a pulse was still a heartbeat without its report, and before [generated access to records](generated-wire-access.md). It has not been run since, nor on a quiet machine, nor with the faults in mid-move, which have run at 192 workers.
+
+The times are the longest wait of any event. Kafka is away for 10 s of a lost zone, and for 3 s of a restart. The first two rows differ in their load too, so only the leader's profile says what the first change gained.
+It had spent 54% of a lost zone gathering checkups, and 60% of a restart on joins.
 
 The last four changes were timed together. These are their shares of the leader's profile, before at 960 workers and after at 2,500:
 
@@ -36,7 +38,7 @@ The last four changes were timed together. These are their shares of the leader'
 | **Ticks.** A dozen parts searched all reports twenty times a second. Now a `ReportWatch` tests each report once, and a `Memo` keeps a walk until the roster changes | 49% of calm | 8% |
 | **Pulses.** A worker with no news reports once a second | 8.5 kB a second from each worker, at 2,500 | 2.4 kB |
 | **The audit** compares the listing with the roots in a task | steps of 593 ms, at 2,500 | 91 ms |
-| **Packed ends.** A closer makes objects only for its term's scope | 40% of a restart, and 123 MB/s of journal at 2,500 | 6%, and 12 MB/s. The simulator's offsets are short, so a real job gains about half |
+| **Packed ends.** A closer makes objects only for its term's scope | 40% of a restart, and 123 MB/s of journal at 2,500 | 6%, and 12 MB/s. The simulator's offsets are short, so a real job is calculated to gain half |
 
 Pulses cost freshness. The figures in `status`, the recovery point and the offset from which a new owner begins to read are up to 0.75 s older. So they begin only at 500 workers,
 where they gain something. Every third seed of the ledger runs with them all the same.
@@ -63,13 +65,23 @@ Nothing was measured.
 | --- | --- |
 | 9d552cb60 | 4.4, 5.1, 10.5, 19, 20 |
 | cut out with no wait, once the worker has 2 s of work waiting | 1.8, 3.1, 1.4, 1.5, 3.0 |
-HOT_ROWS
+| once its range has 1 s of work waiting | 1.8, 1.8, 1.3, 2.0, 1.6 |
 
 A wait for each key was the plan, and turned out to be needless: a plan is made only if it gives the key its own range, and such a key is never cut out again.
 What remains is the time that the meters take. They average over several seconds, and report once a second.
 
 ## On real processes
-REAL
+One run of `bench/machines/disasters DIR zone --meters 20000 --rate 6000 --aged-days 0`, before the changes for speed, with `WATCH_SECONDS=90`. It had 1 GB on six workers, and Zipf 0.8.
+All 13 processes shared four cores, which were 90% busy. The machine's load was 75, and its host withheld next to nothing. So even the relay's steady p99 was 1.4 s. All 984,512 answers were right.
+
+| after the loss of a broker, two workers and the leader | the job | the relay |
+| --- | ---: | ---: |
+| worst p99 of a second, s | 31.2 | 31.2 |
+| p99 from about 30 to 60 s after, s | 5.0 | 3.6 |
+| p99 from about 90 s on, ms | 161 | 145 |
+
+Nearly all of that is Kafka's, whose quorum and clients had to notice a machine that says nothing. With 170 MB a worker, the run shows that the script works, and little about 10 GB.
+**Not run, for want of time:** `disasters DIR restart`, the key with 45,000 events/s that moves (`--traffic zipf:2 --rate 75000` makes one), and the shrink of `bench/crowd`.
 
 ## What only separate machines can answer
 1. Does a real leader, with TLS, a cold compiler and real Kafka clients, keep its place while 1,600 workers rejoin? The simulator charges nothing for sockets, and its code is warm.
