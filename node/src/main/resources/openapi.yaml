@@ -62,6 +62,28 @@ paths:
                         value: {description: Of a value or a view; null if there is none.}
                         entries: {type: array, items: {type: object, properties: {at: {}, value: {}}}}
                         next: {description: "If the limit was reached, where to go on from. Pass it as from."}
+  /v1/scan:
+    get:
+      operationId: scanState
+      summary: One page of a value, map or list of all a stage's keys. It needs the token that operates.
+      parameters:
+        - {name: name, in: query, required: true, description: The state., schema: {type: string}}
+        - {name: stage, in: query, description: Needed only if more than one could be meant., schema: {type: string}}
+        - {name: prefix, in: query, description: Only the keys whose bytes begin with this., schema: {type: string}}
+        - {name: limit, in: query, description: The most values or entries in the page., schema: {type: integer, default: 1000, maximum: 10000}}
+        - {name: cursor, in: query, description: The next of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: Each key is read as it would be alone. A page may be short or empty, and only one without next is the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stage, results]
+                properties:
+                  stage: {type: string}
+                  results: {type: array, description: "As those of /v1/state, for the keys that have the state.", items: {type: object}}
+                  next: {type: string}
   /v1/savepoints:
     post:
       operationId: takeSavepoint
@@ -114,12 +136,15 @@ paths:
   /v1/exports/{id}:
     get:
       operationId: exportSavepoint
-      summary: All the state in a savepoint.
+      summary: All the state in a savepoint, or one stage or state of it.
       parameters:
         - $ref: "#/components/parameters/savepoint"
+        - {name: stage, in: query, description: Only this stage., schema: {type: string}}
+        - {name: name, in: query, description: "Only this value, map or list.", schema: {type: string}}
       responses:
         "200": {description: "JSON lines, streamed.", content: {application/jsonl: {schema: {type: string}}}}
         "404": *noSavepoint
+        "409": {$ref: "#/components/responses/Refused"}
   /v1/status:
     get:
       operationId: status

@@ -217,6 +217,10 @@ class DeploymentIT {
                         .pollDelay(Duration.ZERO)
                         .until(() -> send(request(pod, path, reader)).statusCode() == 200);
             }
+            assertThat(send(request(pod, "/v1/scan?name=any", guess)).statusCode())
+                    .isEqualTo(401);
+            assertThat(send(request(pod, "/v1/scan?name=any", reader)).statusCode())
+                    .isEqualTo(403);
             for (String path : List.of("/v1/rescale", "/v1/repartition")) {
                 assertThat(send(post(request(pod, path, guess))).statusCode()).isEqualTo(401);
                 assertThat(send(post(request(pod, path, reader))).statusCode()).isEqualTo(403);

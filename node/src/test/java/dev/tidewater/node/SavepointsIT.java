@@ -8,10 +8,13 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.jr.ob.JSON;
 import dev.tidewater.api.JobProvider;
 import dev.tidewater.engine.protocol.PastPlan;
+import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.document.Status;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.node.remote.Poll;
+import dev.tidewater.node.remote.Query;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.remote.RemoteSavepoints;
 import java.io.IOException;
@@ -22,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -178,17 +182,66 @@ class SavepointsIT {
                 .containsExactly(ROUNDS.get(), null, ROUNDS.get());
 
         RemoteJob job = new LocalCluster(cluster.directory()).job();
-        assertThat(new String(job.readState("name=history&key=c2&from=3&limit=2"), UTF_8))
+        assertThat(new String(readState(job, "name=history&key=c2&from=3&limit=2"), UTF_8))
                 .contains("""
                         "entries":[{"at":3,"value":"i5"},{"at":4,"value":"i6"}],"next":5}""");
-        assertThat(new String(job.readState("name=items&key=c2&from=i2&until=i4"), UTF_8))
+        assertThat(new String(readState(job, "name=items&key=c2&from=i2&until=i4"), UTF_8))
                 .containsPattern("\"entries\":\\[\\{\"at\":\"i2\",\"value\":\\d+},\\{\"at\":\"i3\",\"value\":\\d+}]}");
-        assertThat(new String(job.readState("stage=by-item&name=sold&key=i0"), UTF_8))
+        assertThat(new String(readState(job, "stage=by-item&name=sold&key=i0"), UTF_8))
                 .contains("\"value\":" + soldInAll(0) + "}");
-        assertThatThrownBy(() -> job.readState("name=cuont&key=c0"))
+        assertThatThrownBy(() -> readState(job, "name=cuont&key=c0"))
                 .hasMessageContaining("orders [count, items, history], by-item [sold]");
-        assertThatThrownBy(() -> job.readState("name=count" + "&key=c0".repeat(1001)))
+        assertThatThrownBy(() -> readState(job, "name=count" + "&key=c0".repeat(1001)))
                 .hasMessageContaining("from 1 to 1000 keys");
+    }
+
+    @Test
+    @Order(4)
+    void scansOneStateOfEveryKeyAndExportsOneStateOfASavepoint() throws IOException {
+        List<String> counts = cluster.run("scan", "count").succeeds().lines().toList();
+        assertThat(counts).hasSize(CUSTOMERS).allMatch(line -> line.endsWith("\"value\":" + ROUNDS.get() + "}"));
+        assertThat(cluster.run("scan", "sold", "--prefix=i0").succeeds())
+                .hasLineCount(1)
+                .contains("\"key\":\"i0\"", "\"value\":" + soldInAll(0) + "}");
+
+        RemoteJob job = new LocalCluster(cluster.directory()).job();
+        Map<String, Object> first = JSON.std.mapFrom(job.scan(query("name=count&limit=7")));
+        job.repartition(new Repartition("split", Optional.empty(), Optional.empty()));
+        List<Object> keys = new ArrayList<>();
+        for (Map<String, Object> page = first; ; ) {
+            assertThat((List<?>) page.get("results")).hasSizeLessThanOrEqualTo(7);
+            ((List<?>) page.get("results")).forEach(result -> keys.add(((Map<?, ?>) result).get("key")));
+            if (!page.containsKey("next")) {
+                break;
+            }
+            Query next = query("name=count&limit=7&cursor=" + page.get("next"));
+            page = JSON.std.mapFrom(Poll.whileUnavailable(Run.PATIENCE, () -> job.scan(next)));
+        }
+        assertThat(keys).hasSize(CUSTOMERS).doesNotHaveDuplicates();
+
+        assertThat(cluster.run("scan", "cuont").failsInOneLine()).contains("orders [count, items, history]");
+        assertThat(cluster.run("scan", "items", "--cursor=" + first.get("next")).failsInOneLine())
+                .contains("not one that this scan gave");
+        assertThat(cluster.run("scan", "items", "--cursor=%").failsInOneLine()).contains("not one that this scan gave");
+        assertThatThrownBy(() -> job.scan(query("name=count&limit=0"))).hasMessageContaining("from 1 to 10000");
+
+        assertThat(cluster.run("savepoint", "export", savepoint, "--state=sold").succeeds())
+                .hasLineCount(soldAtSavepoint.size() + 2);
+        assertThat(cluster.run("savepoint", "export", savepoint, "--stage=ordres")
+                        .failsInOneLine())
+                .contains("no stage called 'ordres'", "orders=");
+    }
+
+    private static byte[] readState(RemoteJob job, String parameters) {
+        return job.readState(query(parameters));
+    }
+
+    private static Query query(String parameters) {
+        Query query = new Query();
+        Stream.of(parameters.split("&", -1))
+                .map(pair -> pair.split("=", 2))
+                .forEach(pair -> query.with(pair[0], pair[1]));
+        return query;
     }
 
     @Test

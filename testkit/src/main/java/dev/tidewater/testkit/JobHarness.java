@@ -12,18 +12,24 @@ import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.RemoteSchemaCodec;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.KeySpelling;
+import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Scan;
+import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.time.SourceTime;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -188,6 +194,27 @@ public final class JobHarness {
         return inspection.look(look, () -> read(stage, key));
     }
 
+    /** The keys that have anything in a state, as {@code tidewater scan} finds them. Their order is by hash. */
+    public <K> List<K> keys(String stage, Codec<K> keyCodec, StateSpec spec) {
+        StateSpec stored = StoredState.of(keyedStage(stage)).getOrDefault(spec.name(), spec);
+        Scan scan = new Scan(stage, Selection.allOf(stored, Selection.MAX_CELLS), new byte[0]);
+        List<byte[]> keys = new ArrayList<>();
+        for (Optional<Scan.Cursor> next = Optional.of(Scan.Cursor.START); next.isPresent(); ) {
+            Scan.Cursor from = next.get();
+            Scan.Page page = cluster.ask((client, then) -> client.scan(scan, from, then));
+            for (Scan.Row row : page.rows()) {
+                // A large key goes on in the next page.
+                if (keys.isEmpty() || !Arrays.equals(keys.getLast(), row.key())) {
+                    keys.add(row.key());
+                }
+            }
+            next = page.next();
+        }
+        return keys.stream()
+                .map(key -> Objects.requireNonNull(decode(keyCodec, key)))
+                .toList();
+    }
+
     /** What the stage's view answers to a read of a key. */
     public Optional<String> view(String stage, Object key) {
         return read(stage, key).map(json -> new String(json, StandardCharsets.UTF_8));
@@ -265,6 +292,12 @@ public final class JobHarness {
     }
 
     private Optional<byte[]> read(String name, Object key) {
+        Request.Read read = new Request.Read(name, encodeKey(keyedStage(name), key), Optional.empty(), false);
+        return cluster.<ReadAnswer>ask((client, then) -> client.read(read, then))
+                .view();
+    }
+
+    private Stage<?, ?> keyedStage(String name) {
         Stage<?, ?> stage = job.stages().stream()
                 .filter(candidate -> candidate.name().equals(name))
                 .findFirst()
@@ -273,9 +306,7 @@ public final class JobHarness {
         if (!stage.admitsState()) {
             throw new IllegalArgumentException("stage " + name + " is not keyed, so it has no state");
         }
-        Request.Read read = new Request.Read(name, encodeKey(stage, key), Optional.empty(), false);
-        return cluster.<ReadAnswer>ask((client, then) -> client.read(read, then))
-                .view();
+        return stage;
     }
 
     private List<OutputRecords.Entry> takeEntries(String topic) {

@@ -9,6 +9,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.ListSpec;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -39,6 +40,21 @@ class JobHarnessTest {
                     context.state(PAGES).put(page, count);
                     context.emit(COUNTS, user, count);
                 });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void listsTheKeysOfAState(Disruption disruption) {
+        JobHarness harness = JobHarness.start(JobHarnessTest::counting, disruption, 3);
+        List<String> users = List.of("ann", "bob", "cy", "dee");
+        users.forEach(
+                user -> harness.input("clicks", Codecs.STRING, Codecs.STRING).send(user, "/"));
+
+        for (StateSpec spec : List.of(COUNT, TIMES, PAGES)) {
+            assertThat(harness.keys("clicks", Codecs.STRING, spec)).containsExactlyInAnyOrderElementsOf(users);
+        }
+        assertThat(harness.keys("clicks", Codecs.STRING, new ValueSpec<>("unused", Codecs.LONG)))
+                .isEmpty();
     }
 
     @ParameterizedTest

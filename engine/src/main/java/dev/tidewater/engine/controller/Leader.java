@@ -274,8 +274,7 @@ final class Leader implements RpcEndpoint.Handler {
     @Override
     public void onRequest(Request request, Consumer<Response> reply) {
         switch (request) {
-            case Request.Locate(String stage, byte[] key, Optional<Long> knownPlan) ->
-                reply.accept(overview.locate(stage, key, knownPlan));
+            case Request.Locate locate -> reply.accept(overview.locate(locate));
             case Request.OfSavepoints _
             when decisions.isBacklogged() ->
                 reply.accept(new Response.Declined("the leading controller " + decisions.delay()));
@@ -296,6 +295,7 @@ final class Leader implements RpcEndpoint.Handler {
             case Request.OfSource _,
                     Request.BeforeMove _,
                     Request.Read _,
+                    Request.ScanStep _,
                     Request.Cut _,
                     Request.Resume _,
                     Request.Rewrite _,

@@ -156,6 +156,9 @@ public enum Feature {
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),
 
+    /** Workers answer scans of a state. An older build would not know the request. */
+    SCANS(3),
+
     /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
     SAVED_TIMER_SKIPS(3),
 

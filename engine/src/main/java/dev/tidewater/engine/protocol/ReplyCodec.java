@@ -43,6 +43,10 @@ final class ReplyCodec {
             case Response.Pages pages -> PackedKey.bytesOf(pages.packedKeys());
             case Response.WorkingSet keys -> PackedKey.bytesOf(keys.packedKeys());
             case Response.Value(ReadAnswer answer) -> answer.bytes();
+            case Response.Scanned scanned ->
+                scanned.rows().stream()
+                        .mapToInt(row -> row.key().length + row.answer().bytes())
+                        .sum();
             default -> 0;
         };
     }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.storage.cell.CellPosition;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
@@ -97,6 +98,17 @@ public sealed interface Request {
     }
 
     /**
+     * Of the owner of a position, once the job has {@link Feature#SCANS}. Answered with {@link Response.Scanned}.
+     *
+     * @param partition as Kafka numbers it
+     */
+    @Case(1060)
+    record ScanStep(
+            @Field(1) Scan scan,
+            @Field(2) int partition,
+            @Field(3) CellPosition from) implements Request {}
+
+    /**
      * Controller to worker, for a savepoint. Answered with {@link Response.Parts}.
      *
      * @param pause whether the ranges are to process nothing more until they are resumed
@@ -159,14 +171,20 @@ public sealed interface Request {
     /** Requests to the controller. */
     sealed interface OfController extends Request {}
 
-    /** Who owns this key's partition, and if there is a later plan than a known one, who owns the stage's others? Answered with {@link Response.Owners}. */
+    /**
+     * Who owns this key's partition, and if there is a later plan than a known one, who owns the stage's others? Answered with {@link Response.Owners}.
+     *
+     * @param partition stands in for the key's, if the answer {@linkplain Response.Owners#answersScans says so}
+     */
     @Case(11)
     record Locate(
             @Field(1) String stage,
             @Field(2) byte[] key,
-            @Field(350) Optional<Long> knownPlan) implements OfController {
+            @Field(350) Optional<Long> knownPlan,
+            @Field(1060) Optional<Integer> partition)
+            implements OfController {
         public Locate(String stage, byte[] key) {
-            this(stage, key, Optional.empty());
+            this(stage, key, Optional.empty(), Optional.empty());
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.StageIds;
+import dev.tidewater.engine.storage.cell.CellPosition;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.savepoint.RewritePiece;
@@ -58,6 +59,10 @@ public sealed interface Response {
     @Case(7)
     record Value(@Field(1) ReadAnswer answer) implements Response {}
 
+    /** @param next empty at the end of the partition */
+    @Case(1060)
+    record Scanned(@Field(1) List<Scan.Row> rows, @Field(2) Optional<CellPosition> next) implements Response {}
+
     @Case(8)
     record Owners(
             @Field(1) String instance,
@@ -65,7 +70,8 @@ public sealed interface Response {
             @Field(3) int partitions,
             @Field(4) List<Grant.Source> owners,
             @Field(350) Optional<AllOwners> all,
-            @Field(value = 1095, optional = true) boolean hasCanonicalKeys)
+            @Field(value = 1095, optional = true) boolean hasCanonicalKeys,
+            @Field(value = 1060, optional = true) boolean answersScans)
             implements Response {}
 
     /** The owners of all a stage's ranges, as of a plan. */

@@ -247,7 +247,7 @@ public final class RpcEndpoint implements Network.Listener {
 
     private void reply(Message.Call call, Response response) {
         Lane lane = switch (response) {
-            case Response.Bytes _, Response.Sections _, Response.WorkingSet _ -> Lane.BULK;
+            case Response.Bytes _, Response.Sections _, Response.WorkingSet _, Response.Scanned _ -> Lane.BULK;
             case Response.Value(ReadAnswer answer) when answer.bytes() > ReadAnswer.SMALL_BYTES -> Lane.BULK;
             default -> Lane.URGENT;
         };

@@ -1,5 +1,9 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.api.ListSpec;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.wire.Field;
@@ -26,6 +30,18 @@ public record Selection(
                 || CellNames.compare(until, CellNames.endOfState(from)) > 0) {
             throw new IllegalArgumentException("a read must keep within one state");
         }
+    }
+
+    /** @param stored a state under the name by which it is stored */
+    public static Selection allOf(StateSpec stored, int limit) {
+        byte[] start = CellNames.startOf(stored.name());
+        JobSchema.Formats formats = JobSchema.formatsOf(stored);
+        return switch (stored) {
+            case ValueSpec<?> _ -> new Selection(start, CellNames.after(start), limit, formats);
+            case MapSpec<?, ?> _ -> new Selection(start, CellNames.endOfState(start), limit, formats);
+            // A list's first cell is its length.
+            case ListSpec<?> _ -> new Selection(CellNames.after(start), CellNames.endOfState(start), limit, formats);
+        };
     }
 
     public String state() {

@@ -2,7 +2,6 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
-import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.ReadAnswer;
@@ -11,7 +10,6 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PageQuery;
-import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.ReadersBytes;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
@@ -137,11 +135,7 @@ final class QueryHandler {
             long nowMillis = taskContext.stages().clock().nowMillis();
             long watermark = owner.marks().committedWatermarkOf(key.hash());
             Selection cells = read.cells().get();
-            if (isUnreadable(call.stage(), cells)) {
-                decline(reading, "this node's code is too old to decode that state; ask a newer one");
-                return;
-            }
-            Optional<String> objection = call.objectionToUsing(cells.state());
+            Optional<String> objection = NamedCells.objectionTo(call, cells);
             if (objection.isPresent()) {
                 decline(reading, objection.get());
                 return;
@@ -205,21 +199,10 @@ final class QueryHandler {
     }
 
     private static CellFilter livingIn(Stage<?, ?> stage, Selection cells, long nowMillis, long watermark) {
-        for (StoredExpiry expiry : StoredExpiry.of(stage).values()) {
-            if (expiry.isStoredAs(cells.state())) {
-                long millis = expiry.domain() == Timer.Domain.EVENT_TIME ? watermark : nowMillis;
-                return (bytes, start, length) ->
-                        StoredExpiry.unstamp(bytes, start, length).endMillis() > millis;
-            }
-        }
-        return CellFilter.ALL;
-    }
-
-    private static boolean isUnreadable(Stage<?, ?> stage, Selection cells) {
-        return stage.states().stream()
-                .filter(spec -> spec.name().equals(cells.state()))
-                .anyMatch(spec ->
-                        !cells.reader().canRead(JobSchema.formatsOf(spec).written()));
+        return NamedCells.expiryOf(stage, cells)
+                .map(domain -> domain == Timer.Domain.EVENT_TIME ? watermark : nowMillis)
+                .<CellFilter>map(millis -> (bytes, start, length) -> NamedCells.outlives(millis, bytes, start, length))
+                .orElse(CellFilter.ALL);
     }
 
     private void onMiss(Reading reading, StateBackend backend, KeyHandle key, PageQuery query) {

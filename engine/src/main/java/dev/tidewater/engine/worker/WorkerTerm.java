@@ -86,6 +86,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final FlushScheduler snapshots;
     private final MigrationSource departures;
     private final QueryHandler reads;
+    private final ScanHandler scans;
     private final ConnectionWarmupHandler greetings;
     private final JobIdleness idleness;
     private final WatermarkEmitter marks;
@@ -233,6 +234,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.idleness = new JobIdleness(termContext, ranges.values(), link);
         this.marks = new WatermarkEmitter(taskContext, job, layout, ranges.values(), cuts, idleness);
         this.progressRounds = new ProgressRounds(taskContext, ranges.values(), link, idleness);
+        this.scans = new ScanHandler(taskContext, ranges.values());
         this.reads = new QueryHandler(taskContext, ranges.values());
         this.reports = new HeartbeatBuilder(
                 taskContext, ranges.values(), idleness, guard, backlog, scrubber, worker, parts::problems);
@@ -358,6 +360,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.OfSource ofSource -> departures.serve(ofSource, reply);
             case Request.BeforeMove beforeMove -> greetings.serve(beforeMove, reply);
             case Request.Read read -> reads.serve(read, reply);
+            case Request.ScanStep step -> scans.serve(step, reply);
             case Request.Cut cut -> cuts.serve(cut, reply);
             case Request.Resume resume -> reply.accept(cuts.resume(resume));
             case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));

@@ -48,6 +48,7 @@ public final class Commands {
             "down",
             "status",
             "get",
+            "scan",
             "rescale",
             "repartition",
             "skip-record",
@@ -148,6 +149,7 @@ public final class Commands {
             case "down" -> new DownCommand();
             case "status" -> new StatusCommand();
             case "get" -> new GetCommand();
+            case "scan" -> new ScanCommand();
             case "rescale" -> new RescaleCommand();
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();

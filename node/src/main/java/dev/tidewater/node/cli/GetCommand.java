@@ -1,13 +1,8 @@
 package dev.tidewater.node.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tidewater.node.problem.ProblemException;
-import java.net.URLEncoder;
+import dev.tidewater.node.remote.Query;
 import java.util.List;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -72,20 +67,14 @@ final class GetCommand implements Runnable {
     }
 
     private byte[] results() {
-        Stream<String> options = Stream.of(
-                        parameter("name", state),
-                        parameter("stage", stage),
-                        parameter("from", from),
-                        parameter("until", until),
-                        parameter("limit", limit),
-                        parameter("stale", stale))
-                .flatMap(Function.identity());
+        Query query = new Query();
+        keys.forEach(key -> query.with("key", key));
         return target.job()
-                .readState(Stream.concat(keys.stream().flatMap(key -> parameter("key", key)), options)
-                        .collect(Collectors.joining("&")));
-    }
-
-    private static Stream<String> parameter(String name, @Nullable Object value) {
-        return Stream.ofNullable(value).map(given -> name + "=" + URLEncoder.encode(given.toString(), UTF_8));
+                .readState(query.with("name", state)
+                        .with("stage", stage)
+                        .with("from", from)
+                        .with("until", until)
+                        .with("limit", limit)
+                        .with("stale", stale));
     }
 }

@@ -9,11 +9,13 @@ import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.host.Services;
 import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
+import dev.tidewater.node.remote.Query;
 import dev.tidewater.node.remote.RemoteSavepoints;
 import dev.tidewater.node.security.KafkaAccess;
 import dev.tidewater.node.setup.Endpoint;
 import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.Jobs;
+import dev.tidewater.node.state.Excerpt;
 import dev.tidewater.node.state.StoredSavepoints;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
@@ -331,6 +333,9 @@ final class SavepointCommand {
     void export(
             @Parameters(paramLabel = "ID") String id,
             @ArgGroup(multiplicity = "1") Where where,
+            @Option(names = "--stage", paramLabel = "NAME", description = "Only this stage.") Optional<String> stage,
+            @Option(names = "--state", paramLabel = "NAME", description = "Only this value, map or list.")
+                    Optional<String> state,
             @Mixin CodeOptions code) {
         SavepointId checked = JobOptions.savepointId(id);
         Optional<StoredSavepoints> stored = where.stored();
@@ -341,9 +346,13 @@ final class SavepointCommand {
                         .filter(choice ->
                                 choice.provider().isPresent() || !choice.jars().isEmpty())
                         .map(choice -> Jobs.load(choice, Path.of("")).job());
-                stored.get().export(checked, codecs).writeTo(out);
+                stored.get().export(checked, codecs, new Excerpt(stage, state)).writeTo(out);
             } else {
-                where.remote().export(id, out);
+                where.remote()
+                        .export(
+                                id,
+                                new Query().with("stage", stage.orElse(null)).with("name", state.orElse(null)),
+                                out);
             }
         } catch (IOException e) {
             throw new ProblemException("the export was cut short: " + e.getMessage(), e);

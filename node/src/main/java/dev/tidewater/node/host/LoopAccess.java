@@ -11,6 +11,7 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Scan;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.node.http.AnswerRoom;
@@ -96,6 +97,11 @@ final class LoopAccess implements JobAccess, EngineAccess {
                 client.read(reads.get(i), batch::isOpen, result -> batch.add(index, result));
             }
         });
+    }
+
+    @Override
+    public Result<Scan.Page> scan(Scan scan, Scan.Cursor from) {
+        return ask(then -> client.scan(scan, from, then));
     }
 
     @Override

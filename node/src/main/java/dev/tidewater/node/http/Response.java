@@ -5,7 +5,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.ReadAnswer;
+import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Json;
 import java.io.IOException;
@@ -47,9 +47,7 @@ public record Response(int code, Map<String, String> headers, byte[] body, Optio
     }
 
     public static Response error(Result.Failed<?> failed) {
-        return error(
-                failed.detail().startsWith(ReadAnswer.TOO_LARGE) ? HTTP_BAD_REQUEST : HTTP_UNAVAILABLE,
-                failed.detail());
+        return error(Client.isRefusal(failed) ? HTTP_BAD_REQUEST : HTTP_UNAVAILABLE, failed.detail());
     }
 
     /** Every doubt is a 503. An answer that is too large is no doubt, and must not be asked for again. */

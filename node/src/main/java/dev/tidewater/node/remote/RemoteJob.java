@@ -106,9 +106,12 @@ public final class RemoteJob {
         return call("POST", path, Json.write(request)).as(RemedyResult.class);
     }
 
-    /** @param query that of {@code GET /v1/state}, already escaped */
-    public byte[] readState(String query) {
-        return get("/v1/state?" + query).okBody();
+    public byte[] readState(Query query) {
+        return get("/v1/state" + query).okBody();
+    }
+
+    public byte[] scan(Query query) {
+        return get("/v1/scan" + query).okBody();
     }
 
     <T extends Record> T fetch(String path, Class<T> answer) {

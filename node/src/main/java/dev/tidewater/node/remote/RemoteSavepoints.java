@@ -79,11 +79,11 @@ public final class RemoteSavepoints {
                 SavepointInfo.Deleted.class);
     }
 
-    public void export(String id, OutputStream out) throws IOException {
+    public void export(String id, Query excerpt, OutputStream out) throws IOException {
         // Also finds a node that answers.
         find(id);
         String tail = "";
-        try (InputStream in = job.open("/v1/exports/" + id)) {
+        try (InputStream in = job.open("/v1/exports/" + id + excerpt)) {
             byte[] buffer = new byte[1 << 16];
             for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
                 out.write(buffer, 0, length);

@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
+import dev.tidewater.engine.protocol.Scan;
 import dev.tidewater.node.http.AnswerRoom;
 import java.util.List;
 
@@ -15,6 +16,9 @@ public interface EngineAccess {
      * many bytes, or there is no room for them.
      */
     Result<List<ReadAnswer>> readAll(List<Request.Read> reads, long mostBytes, AnswerRoom.Claim room);
+
+    /** One page of one range. */
+    Result<Scan.Page> scan(Scan scan, Scan.Cursor from);
 
     /** @param stage any that has keys */
     Result<KeySpelling> keySpelling(String stage);

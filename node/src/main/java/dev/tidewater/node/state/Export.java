@@ -11,6 +11,7 @@ import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.TopicId;
+import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Export {
     static final int FORMAT = 1;
+    static final String EXCERPT = "excerpt";
     static final WireFormat<JobSchema> WRITER = new WireFormat<>(JobSchema.class, 1);
 
     private final Savepoint savepoint;
@@ -63,17 +66,28 @@ final class Export {
         this.out = out;
     }
 
-    /** @param job has the codecs; without it, or if it could not read the savepoint, keys and values are only bytes */
     static void write(Savepoint savepoint, ObjectStore store, Optional<Job> job, OutputStream to) throws IOException {
-        try (JsonGenerator out = JsonValues.FACTORY.createGenerator(to)) {
-            // A line that an error cut short must not be made to look whole.
-            out.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)
-                    .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
-                    .setRootValueSeparator(null);
-            KeyLayouts layouts = KeyLayouts.of(savepoint.writers(), false);
-            Optional<Job> codecs = job.map(it -> layouts.applyTo(it, List.of())).filter(it -> canDecode(it, savepoint));
-            new Export(savepoint, codecs, out).writeAll(new SavedCells(store));
-        }
+        of(savepoint, store, job, Excerpt.ALL).writeTo(to);
+    }
+
+    /**
+     * Refuses an excerpt that the savepoint does not have, before anything is written.
+     *
+     * @param job has the codecs; without it, or if it could not read the savepoint, keys and values are only bytes
+     */
+    static StoredSavepoints.Lines of(Savepoint savepoint, ObjectStore store, Optional<Job> job, Excerpt excerpt) {
+        KeyLayouts layouts = KeyLayouts.of(savepoint.writers(), false);
+        Optional<Job> codecs = job.map(it -> layouts.applyTo(it, List.of())).filter(it -> canDecode(it, savepoint));
+        Set<String> stages = excerpt.stagesIn(savepoint, codecs.map(Job::stages).orElse(List.of()));
+        return to -> {
+            try (JsonGenerator out = JsonValues.FACTORY.createGenerator(to)) {
+                // A line that an error cut short must not be made to look whole.
+                out.disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)
+                        .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
+                        .setRootValueSeparator(null);
+                new Export(savepoint, codecs, out).writeAll(new SavedCells(store), excerpt, stages);
+            }
+        };
     }
 
     /** State that it does not declare is no obstacle here. */
@@ -92,14 +106,35 @@ final class Export {
                 .isEmpty();
     }
 
-    private void writeAll(SavedCells saved) throws IOException {
-        begin("savepoint");
+    private void writeAll(SavedCells saved, Excerpt excerpt, Set<String> stages) throws IOException {
+        boolean isWhole = excerpt.equals(Excerpt.ALL);
+        // No build imports a line of another type, so an excerpt cannot become a savepoint that lacks state.
+        begin(isWhole ? "savepoint" : EXCERPT);
         out.writeNumberField("format", FORMAT);
         out.writeStringField("id", savepoint.id().text());
         out.writeStringField("job", savepoint.job());
         out.writeStringField(
                 "taken", Instant.ofEpochMilli(savepoint.takenMillis()).toString());
         out.writeBooleanField("decoded", job.isPresent());
+        if (isWhole) {
+            writeWhatAnImportNeeds();
+        }
+        end();
+        for (Checkpoint part : savepoint.parts()) {
+            Savepoint.Place place = savepoint.placeOf(part);
+            if (isWhole) {
+                writeRange(part, place);
+            }
+            if (stages.contains(place.input().stage())) {
+                writeCells(saved, part, place.input().stage(), excerpt);
+            }
+        }
+        begin("end");
+        out.writeNumberField("cells", cells);
+        end();
+    }
+
+    private void writeWhatAnImportNeeds() throws IOException {
         out.writeArrayFieldStart("writers");
         for (JobSchema writer : savepoint.writers()) {
             out.writeBinary(WRITER.encode(writer));
@@ -128,22 +163,25 @@ final class Export {
         ExportedRulings.write(savepoint, out);
         ExportedSkips.write(savepoint, out);
         ExportedKeys.write(savepoint, out);
-        end();
-        for (Checkpoint part : savepoint.parts()) {
-            Savepoint.Place place = savepoint.placeOf(part);
-            String stageName = place.input().stage();
-            Optional<Stage<?, ?>> stage = job.stream()
-                    .flatMap(it -> it.stages().stream())
-                    .filter(it -> it.name().equals(stageName))
-                    .findFirst();
-            writeRange(part, place);
-            statesOfPart.clear();
-            expiring = stage.map(StoredExpiry::of).orElse(Map.of());
-            saved.forEach(part, (key, cell) -> writeCell(part, stageName, stage, key, cell));
+    }
+
+    private void writeCells(SavedCells saved, Checkpoint part, String stageName, Excerpt excerpt) throws IOException {
+        Optional<Stage<?, ?>> stage = job.stream()
+                .flatMap(it -> it.stages().stream())
+                .filter(it -> it.name().equals(stageName))
+                .findFirst();
+        statesOfPart.clear();
+        expiring = stage.map(StoredExpiry::of).orElse(Map.of());
+        SavedCells.Visitor write = (key, cell) -> writeCell(part, stageName, stage, key, cell);
+        if (excerpt.state().isEmpty()) {
+            saved.forEach(part, write);
+            return;
         }
-        begin("end");
-        out.writeNumberField("cells", cells);
-        end();
+        String name = excerpt.state().get();
+        Selection wanted = stage.map(it -> NamedState.of(it, name))
+                .orElse(new NamedState(name, null))
+                .selectAll(1);
+        saved.forEach(part, wanted.from(), wanted.until(), write);
     }
 
     private void writeRange(Checkpoint part, Savepoint.Place place) throws IOException {

@@ -291,6 +291,9 @@ public final class ExportFiles implements Import.Source {
                     ranges.rulings().read(line, into);
                 }
             }
+            case Export.EXCERPT ->
+                throw new IllegalArgumentException(
+                        "this export has only one stage or state, so a job would lose the others; export all of the savepoint");
             case "end" -> {
                 unendedExports.decrementAndGet();
                 announcedCells.add(line.number("cells"));

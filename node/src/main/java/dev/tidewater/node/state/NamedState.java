@@ -53,21 +53,23 @@ record NamedState(String name, @Nullable StateSpec spec) {
 
     /** Bounds are a map's keys or a list's positions, as typed. */
     Selection select(Optional<byte[]> from, Optional<byte[]> until, int limit) {
-        byte[] start = CellNames.startOf(storedName());
-        JobSchema.Formats formats = spec == null ? JobSchema.Formats.of(Codecs.BYTES) : JobSchema.formatsOf(spec);
-        if (spec instanceof ValueSpec<?>) {
-            if (from.isPresent() || until.isPresent()) {
-                throw new IllegalArgumentException("the state '" + name + "' is one value, so it takes no bounds");
-            }
-            return new Selection(start, CellNames.after(start), 1, formats);
+        if (isValue() && (from.isPresent() || until.isPresent())) {
+            throw new IllegalArgumentException("the state '" + name + "' is one value, so it takes no bounds");
         }
-        // A list's first cell is its length.
-        byte[] first = spec instanceof ListSpec<?> ? CellNames.after(start) : start;
+        Selection all = selectAll(isValue() ? 1 : limit);
         return new Selection(
-                from.map(this::cellName).orElse(first),
-                until.map(this::cellName).orElse(CellNames.endOfState(start)),
-                limit,
-                formats);
+                from.map(this::cellName).orElse(all.from()),
+                until.map(this::cellName).orElse(all.until()),
+                all.limit(),
+                all.reader());
+    }
+
+    Selection selectAll(int limit) {
+        if (spec != null) {
+            return Selection.allOf(spec, limit);
+        }
+        byte[] start = CellNames.startOf(name);
+        return new Selection(start, CellNames.endOfState(start), limit, JobSchema.Formats.of(Codecs.BYTES));
     }
 
     boolean isValue() {
@@ -123,7 +125,7 @@ record NamedState(String name, @Nullable StateSpec spec) {
         }
     }
 
-    private String storedName() {
+    String storedName() {
         return spec == null ? name : spec.name();
     }
 

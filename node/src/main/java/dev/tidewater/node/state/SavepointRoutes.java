@@ -125,9 +125,10 @@ public final class SavepointRoutes {
 
     private Response export(Request request) throws IOException {
         SavepointId id = idIn(request);
+        Excerpt excerpt = new Excerpt(request.parameter("stage"), request.parameter("name"));
         return stored.find(id).isEmpty()
                 ? Response.error(HTTP_NOT_FOUND, StoredSavepoints.unknown(id))
-                : Response.streamed("application/jsonl", stored.export(id, Optional.of(job))::writeTo);
+                : Response.streamed("application/jsonl", stored.export(id, Optional.of(job), excerpt)::writeTo);
     }
 
     private static Stream<SavepointInfo> notInStore(Saves saves) {

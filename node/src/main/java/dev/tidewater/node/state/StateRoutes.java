@@ -15,6 +15,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request.Read;
+import dev.tidewater.engine.protocol.Scan;
 import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.schema.ReadersBytes;
@@ -24,15 +25,24 @@ import dev.tidewater.node.http.Response;
 import dev.tidewater.node.http.Route;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Reads a named state, or a stage's view, for some keys. Each key is read as it would be alone. */
+/** Reads a named state, or a stage's view, for some keys, or scans a state of all keys. Each key is read as it would be alone. */
 public final class StateRoutes {
+    /** Writes an answer's results, ends their array, and may add fields. It returns what to answer instead if it fails. */
+    private interface Results {
+        Optional<Response> write(JsonGenerator out, LimitedBuffer body) throws IOException, InterruptedException;
+    }
+
+    private static final Duration SCAN_PAGE_TIME = Duration.ofSeconds(1);
+    private static final int SCAN_PAGE_BYTES = 4 << 20;
     private static final int MAX_KEYS = 1000;
     private static final int KEYS_AT_ONCE = 128;
     private static final int DEFAULT_LIMIT = 1000;
@@ -56,7 +66,10 @@ public final class StateRoutes {
     }
 
     public List<Route> routes() {
-        return List.of(Route.get("/v1/state", Route.Access.READ, this::read));
+        // Like an export, a scan gives away every key, which a token that only reads could not find out otherwise.
+        return List.of(
+                Route.get("/v1/state", Route.Access.READ, this::read),
+                Route.get("/v1/scan", Route.Access.OPERATE, this::scan));
     }
 
     /**
@@ -116,8 +129,72 @@ public final class StateRoutes {
         if (!request.room().take((long) READ_BYTES * reads.size())) {
             return Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL);
         }
+        return respond(
+                stage, request.room(), (out, body) -> writeReads(out, body, stage, state, reads, request.room()));
+    }
+
+    private Response scan(Request request) {
+        String name = request.parameter("name")
+                .orElseThrow(() -> new IllegalArgumentException("name the state to scan, as in ?name=total"));
+        Stage<?, ?> stage = stageFor(request.parameter("stage"), Optional.of(name));
+        NamedState state = NamedState.of(stage, name);
+        Scan scan = new Scan(
+                stage.name(),
+                state.selectAll(
+                        request.parameter("limit").map(StateRoutes::limit).orElse(DEFAULT_LIMIT)),
+                request.bytesOf("prefix").findFirst().orElse(new byte[0]));
+        Scan.Cursor from = request.parameter("cursor")
+                .map(text -> CursorText.parse(scan, text))
+                .orElse(Scan.Cursor.START);
+        return respond(stage, request.room(), (out, body) -> writeScan(out, body, stage, state, scan, from));
+    }
+
+    /** Joins the pages of several ranges, until it is full or its caller has waited long enough. */
+    private Optional<Response> writeScan(
+            JsonGenerator out, LimitedBuffer body, Stage<?, ?> stage, NamedState state, Scan scan, Scan.Cursor from)
+            throws IOException, InterruptedException {
+        long endNanos = System.nanoTime() + SCAN_PAGE_TIME.toNanos();
+        int cellsLeft = scan.cells().limit();
+        Optional<Scan.Cursor> next = Optional.of(from);
+        do {
+            Scan rest = new Scan(scan.stage(), state.selectAll(cellsLeft), scan.keyPrefix());
+            switch (engine.scan(rest, next.orElseThrow())) {
+                case Result.Failed<Scan.Page> failed -> {
+                    return Optional.of(Response.error(failed));
+                }
+                case Result.Ok<Scan.Page>(Scan.Page page) -> {
+                    if (!writeResults(out, stage, Optional.of(state), page.rows())) {
+                        return Optional.of(Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL));
+                    }
+                    cellsLeft -= page.cells();
+                    next = page.next();
+                }
+            }
+        } while (next.isPresent()
+                && cellsLeft > 0
+                && body.size() < SCAN_PAGE_BYTES
+                && System.nanoTime() - endNanos < 0);
+        out.writeEndArray();
+        if (next.isPresent()) {
+            out.writeStringField("next", CursorText.of(scan, next.get()));
+        }
+        return Optional.empty();
+    }
+
+    private static Response respond(Stage<?, ?> stage, AnswerRoom.Claim room, Results results) {
+        LimitedBuffer body = new LimitedBuffer(MAX_ANSWER_BYTES, room::take);
         try {
-            return answer(stage, state, reads, request.room());
+            try (JsonGenerator out = JsonValues.FACTORY.createGenerator(body)) {
+                out.writeStartObject();
+                out.writeStringField("stage", stage.name());
+                out.writeArrayFieldStart("results");
+                Optional<Response> failure = results.write(out, body);
+                if (failure.isPresent()) {
+                    return failure.get();
+                }
+                out.writeEndObject();
+            }
+            return Response.ok("application/json", body.toByteArray());
         } catch (LimitedBuffer.FullException e) {
             return e.isAtLimit()
                     ? Response.error(
@@ -131,37 +208,48 @@ public final class StateRoutes {
         }
     }
 
-    private Response answer(Stage<?, ?> stage, Optional<NamedState> state, List<Read> reads, AnswerRoom.Claim room)
+    private Optional<Response> writeReads(
+            JsonGenerator out,
+            LimitedBuffer body,
+            Stage<?, ?> stage,
+            Optional<NamedState> state,
+            List<Read> reads,
+            AnswerRoom.Claim room)
             throws IOException, InterruptedException {
-        LimitedBuffer body = new LimitedBuffer(MAX_ANSWER_BYTES, room::take);
-        try (JsonGenerator out = JsonValues.FACTORY.createGenerator(body)) {
-            out.writeStartObject();
-            out.writeStringField("stage", stage.name());
-            out.writeArrayFieldStart("results");
-            for (int from = 0; from < reads.size(); from += KEYS_AT_ONCE) {
-                List<Read> some = reads.subList(from, Math.min(reads.size(), from + KEYS_AT_ONCE));
-                switch (engine.readAll(some, MAX_ANSWER_BYTES - body.size(), room)) {
-                    case Result.Failed<List<ReadAnswer>> failed -> {
-                        return Response.error(failed);
-                    }
-                    case Result.Ok<List<ReadAnswer>>(List<ReadAnswer> answers) -> {
-                        if (!decoding.tryAcquire(DECODING_WAIT_SECONDS, TimeUnit.SECONDS)) {
-                            return Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL);
-                        }
-                        try {
-                            for (int i = 0; i < some.size(); i++) {
-                                writeResult(out, stage, state, some.get(i).key(), answers.get(i));
-                            }
-                        } finally {
-                            decoding.release();
-                        }
+        for (int from = 0; from < reads.size(); from += KEYS_AT_ONCE) {
+            List<Read> some = reads.subList(from, Math.min(reads.size(), from + KEYS_AT_ONCE));
+            switch (engine.readAll(some, MAX_ANSWER_BYTES - body.size(), room)) {
+                case Result.Failed<List<ReadAnswer>> failed -> {
+                    return Optional.of(Response.error(failed));
+                }
+                case Result.Ok<List<ReadAnswer>>(List<ReadAnswer> answers) -> {
+                    List<Scan.Row> rows = IntStream.range(0, some.size())
+                            .mapToObj(i -> new Scan.Row(some.get(i).key(), answers.get(i)))
+                            .toList();
+                    if (!writeResults(out, stage, state, rows)) {
+                        return Optional.of(Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL));
                     }
                 }
             }
-            out.writeEndArray();
-            out.writeEndObject();
         }
-        return Response.ok("application/json", body.toByteArray());
+        out.writeEndArray();
+        return Optional.empty();
+    }
+
+    /** Returns false if others kept it from decoding them. */
+    private boolean writeResults(JsonGenerator out, Stage<?, ?> stage, Optional<NamedState> state, List<Scan.Row> rows)
+            throws IOException, InterruptedException {
+        if (!decoding.tryAcquire(DECODING_WAIT_SECONDS, TimeUnit.SECONDS)) {
+            return false;
+        }
+        try {
+            for (Scan.Row row : rows) {
+                writeResult(out, stage, state, row.key(), row.answer());
+            }
+            return true;
+        } finally {
+            decoding.release();
+        }
     }
 
     private static void writeResult(

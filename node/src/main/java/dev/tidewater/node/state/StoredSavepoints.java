@@ -110,9 +110,8 @@ public final class StoredSavepoints {
     }
 
     /** @param job has the codecs */
-    public Lines export(SavepointId id, Optional<Job> job) throws IOException {
-        Savepoint savepoint = manifest(id);
-        return out -> Export.write(savepoint, store, job, out);
+    public Lines export(SavepointId id, Optional<Job> job, Excerpt excerpt) throws IOException {
+        return Export.of(manifest(id), store, job, excerpt);
     }
 
     /** Returns how many records it copied. See {@link UnreadCopy}. */

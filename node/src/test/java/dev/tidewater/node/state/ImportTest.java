@@ -204,6 +204,36 @@ class ImportTest {
     }
 
     @Test
+    void anExcerptHasJustTheLinesOfItsStateOrStageAndCannotBeImported() throws IOException {
+        Savepoint made = generate("made", ImportTest::everyKind);
+        List<String> whole = export(made);
+
+        for (String state : List.of("card", "prices", "blobs", "lease", "recent", "trail", "total")) {
+            assertThat(excerpt(made, new Excerpt(Optional.empty(), Optional.of(state))))
+                    .filteredOn(line -> line.contains("\"key\":"))
+                    .isNotEmpty()
+                    .isEqualTo(whole.stream()
+                            .filter(line -> line.contains("\"state\":\"" + state + "\""))
+                            .toList());
+        }
+        List<String> stage = excerpt(made, new Excerpt(Optional.of("by-number"), Optional.empty()));
+        assertThat(stage.subList(1, stage.size() - 1))
+                .isEqualTo(whole.stream()
+                        .filter(line -> line.contains("\"stage\":\"by-number\",\"key\":"))
+                        .toList());
+        ExportFiles files = new ExportFiles(List.of(file("part", stage)));
+        assertThatThrownBy(() -> write("again", files, OFFSETS)).hasMessageContaining("only one stage or state");
+        assertThatThrownBy(() -> excerpt(made, new Excerpt(Optional.of("users"), Optional.of("total"))))
+                .hasMessageContaining("no stage called 'users' with a state called 'total'");
+    }
+
+    private List<String> excerpt(Savepoint savepoint, Excerpt excerpt) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        Export.of(savepoint, store, Optional.of(JOB), excerpt).writeTo(out);
+        return out.toString(UTF_8).lines().toList();
+    }
+
+    @Test
     void aShuffledExportComesBackCellForCellWithItsOffsets() throws IOException {
         Savepoint made = generate("made", ImportTest::everyKind);
         List<String> lines = new ArrayList<>(export(made));

@@ -23,11 +23,13 @@ import dev.tidewater.verify.sim.check.ProgressChecker;
 import dev.tidewater.verify.sim.check.ReadChecker;
 import dev.tidewater.verify.sim.check.RequestChecker;
 import dev.tidewater.verify.sim.check.ResumptionChecker;
+import dev.tidewater.verify.sim.check.ScanChecker;
 import dev.tidewater.verify.sim.check.TwinChecker;
 import dev.tidewater.verify.sim.check.WorkingSetChecker;
 import dev.tidewater.verify.sim.clients.LedgerSenders;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.clients.Readers;
+import dev.tidewater.verify.sim.clients.Scanners;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Fault;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -65,7 +67,8 @@ final class LedgerSimulation extends Simulation {
         PARTS,
         SLOW_COPIES,
         CALM_COPIES,
-        WORKING_SETS
+        WORKING_SETS,
+        SCANS
     }
 
     private final Story story;
@@ -132,6 +135,10 @@ final class LedgerSimulation extends Simulation {
         return new LedgerSimulation(seed, Story.WORKING_SETS);
     }
 
+    static LedgerSimulation ofScans(long seed) {
+        return new LedgerSimulation(seed, Story.SCANS);
+    }
+
     private LedgerSimulation(long seed, Story story) {
         super(
                 seed,
@@ -173,6 +180,7 @@ final class LedgerSimulation extends Simulation {
             case PARTS -> playInParts();
             case SLOW_COPIES, CALM_COPIES -> playOnlyAStorm();
             case STALLS -> playOnlyStalls();
+            case SCANS -> playWithScans();
             case WORKING_SETS -> playOnlyFailovers();
         }
     }
@@ -197,6 +205,17 @@ final class LedgerSimulation extends Simulation {
         if (world.dice().chance(0.05)) {
             growInput();
         }
+    }
+
+    private void playWithScans() {
+        Scanners scanners = new Scanners(world, cluster, oracle, new ScanChecker(oracle, reads));
+        scanners.start();
+        playOnlyAStorm();
+        scanners.stop();
+        scanners.audit(operator.client(), progress);
+        blackout();
+        scanners.scanAcross(operator.client(), progress, this::growInput);
+        scanners.audit(operator.client(), progress);
     }
 
     private void playUpToAGrowth() {

@@ -29,6 +29,8 @@ enum SimulatedJob {
     SLOW_COPIES(LedgerSimulation::ofSlowCopies),
     /** The same with no fault, so no range may stall. */
     CALM_COPIES(LedgerSimulation::ofCalmCopies),
+    /** The ledger's state is scanned all through its faults and moves, and after a growth. */
+    SCANS(LedgerSimulation::ofScans),
 
     /** Windows are chained in one stage, and their records are combined on the way to others. */
     ROLLUPS(RollupSimulation::new),

@@ -60,5 +60,6 @@ final class TwinsSimulation extends Simulation {
         Twin disturbed = new Twin(world, scenario, recipe, script);
         new Disturber(disturbed).run();
         disturbed.requireRightAnswers();
+        disturbed.requireRightScans();
     }
 }

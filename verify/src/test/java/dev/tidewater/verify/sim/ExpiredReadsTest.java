@@ -15,11 +15,13 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Scan;
 import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.clients.Operator;
+import dev.tidewater.verify.sim.clients.WholeScan;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
@@ -62,6 +64,13 @@ class ExpiredReadsTest {
                 JobSchema.formatsOf(cluster.job().stages().getFirst().states().getFirst());
         for (int limit : List.of(10, 1)) {
             assertThat(namesOf(start, limit, formats)).containsExactly("third");
+
+            Selection cells = new Selection(start, CellNames.endOfState(start), limit, formats);
+            WholeScan scan = new WholeScan(operator.client(), new Scan("in", cells, new byte[0]));
+            runSeconds(1);
+            assertThat(scan.obstacle()).isEmpty();
+            assertThat(scan.found().orElseThrow().values())
+                    .containsExactly(WholeScan.cellsIn(read(Optional.of(cells))));
         }
     }
 

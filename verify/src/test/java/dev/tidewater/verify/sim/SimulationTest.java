@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.ScanSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import java.io.IOException;
@@ -100,6 +101,19 @@ class SimulationTest {
     void chainedWindowsAndCombinedRecordsCountEachEventOnce() {
         assertThat(Campaign.run(SimulatedJob.ROLLUPS, 1, 30, CORES, _ -> {}).failures())
                 .isEmpty();
+    }
+
+    @Test
+    void aScanShowsEachKeyOnceAndAsAReadWould() {
+        Campaign campaign = Campaign.run(SimulatedJob.SCANS, 1, 50, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(List.of(ScanSituation.values()))
+                .allSatisfy(situation -> assertThat(campaign.coverage().count(situation))
+                        .as(situation.name())
+                        .isPositive());
     }
 
     @Test

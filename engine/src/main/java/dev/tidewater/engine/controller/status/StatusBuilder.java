@@ -18,6 +18,7 @@ import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Counters;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.FeatureStatus;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -27,6 +28,7 @@ import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Report;
+import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.Vitals;
@@ -123,7 +125,9 @@ public final class StatusBuilder {
         return trends.observe(status(), progress.moves(), lastMillis);
     }
 
-    public Response locate(String stageName, byte[] key, Optional<Long> knownPlan) {
+    public Response locate(Request.Locate request) {
+        String stageName = request.stage();
+        byte[] key = request.key();
         int stage = JobTopology.stageNamed(context.job(), stageName).orElse(-1);
         if (stage < 0) {
             return new Response.Declined("the job has no stage called " + stageName);
@@ -133,8 +137,13 @@ public final class StatusBuilder {
         if (partitioner == Partitioner.NONE) {
             return new Response.Declined("the stage is not keyed, so it answers no reads");
         }
-        int partition = state.layout().partitionOf(stage, Keys.partition(partitioner, key, 0, key.length, partitions));
-        Optional<Response.AllOwners> all = knownPlan
+        boolean answersScans = state.layout().has(Feature.SCANS);
+        int asked = request.partition()
+                .filter(_ -> answersScans)
+                .map(named -> Math.clamp(named, 0, partitions - 1))
+                .orElseGet(() -> Keys.partition(partitioner, key, 0, key.length, partitions));
+        int partition = state.layout().partitionOf(stage, asked);
+        Optional<Response.AllOwners> all = request.knownPlan()
                 .filter(known -> known != state.plan().number() && routeQuota.take(context.nanos()))
                 .map(_ -> new Response.AllOwners(
                         state.plan().number(),
@@ -149,7 +158,8 @@ public final class StatusBuilder {
                 partitions,
                 ownersOf(partition),
                 all,
-                state.layout().hasCanonicalKeys());
+                state.layout().hasCanonicalKeys(),
+                answersScans);
     }
 
     private List<Grant.Source> ownersOf(int partition) {

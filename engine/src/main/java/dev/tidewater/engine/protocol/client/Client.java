@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -20,6 +21,7 @@ import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.Scan;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -33,7 +35,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Finds the leading controller or a key's owner, and tries again while either is changing. Used on the loop. */
 public final class Client {
@@ -49,8 +50,12 @@ public final class Client {
     /** Is in the answer of a controller while a savepoint is rewritten, which workers can help with. */
     public static final String MOVES_STATE = "is moving the savepoint's state to other partitions";
 
+    private static final String NO_OWNER = "the key's range has no owner now";
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(20);
+
+    /** A step of a scan may have to read several files from the store. */
+    private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
 
     /** Every node asks, and after a plan each answer lists every range. */
     private static final Duration ROUTES_INTERVAL = Duration.ofSeconds(10);
@@ -81,10 +86,19 @@ public final class Client {
 
     private Optional<KeySpelling> keySpelling = Optional.empty();
 
+    private boolean answersScans;
+
     /** The owners of those of a stage's partitions that have been asked for. */
     private record Routes(Partitioner partitioner, int partitions, Map<Integer, List<Grant.Source>> owners) {
         int partitionOf(byte[] key) {
             return Keys.partition(partitioner, key, 0, key.length, partitions);
+        }
+
+        Optional<Address> ownerOf(int partition, int hash) {
+            return owners.getOrDefault(partition, List.of()).stream()
+                    .filter(owner -> owner.range().slice().contains(hash))
+                    .map(Grant.Source::address)
+                    .findFirst();
         }
     }
 
@@ -126,6 +140,11 @@ public final class Client {
                 },
                 deadline(),
                 result -> then.accept(result.map(Response.Value::answer)));
+    }
+
+    /** One page of a scan. Each of its keys has the guarantees of a read. If it fails, the same cursor can be given again. */
+    public void scan(Scan scan, Scan.Cursor from, Consumer<Result<Scan.Page>> then) {
+        persist(attempt -> tryScan(scan, from, attempt), deadline(), then);
     }
 
     /** How the job spells its keys. That comes with the routes, so it needs a controller no more than a read of this stage does. */
@@ -208,7 +227,8 @@ public final class Client {
         loop.schedule(
                 delay,
                 () -> locate(
-                        new Request.Locate(stage, new byte[0], Optional.of(routedPlans.getOrDefault(stage, 0L))),
+                        new Request.Locate(
+                                stage, new byte[0], Optional.of(routedPlans.getOrDefault(stage, 0L)), Optional.empty()),
                         _ -> refreshRoutes(
                                 stage,
                                 routedPlans.containsKey(stage) && !isSeekingLeader ? ROUTES_INTERVAL : callTimeout)));
@@ -252,6 +272,45 @@ public final class Client {
         });
     }
 
+    private void tryScan(Scan scan, Scan.Cursor from, Consumer<Result<Scan.Page>> then) {
+        Request.Locate route =
+                new Request.Locate(scan.stage(), new byte[0], Optional.empty(), Optional.of(from.partition()));
+        Consumer<Address> ask = owner -> {
+            Routes known = routesOf(scan.stage()).orElseThrow();
+            String layout = layoutOf(known);
+            Request step = new Request.ScanStep(scan, from.partition(), from.position());
+            exchange.call(owner, instance, step, Response.Scanned.class, SCAN_TIMEOUT, answer -> {
+                Result<Scan.Page> page =
+                        answer.map(it -> new Scan.Page(it.rows(), from.advance(layout, known.partitions(), it.next())));
+                if (isFinal(page)) {
+                    then.accept(page);
+                } else {
+                    locate(route, _ -> then.accept(page));
+                }
+            });
+        };
+        Consumer<String> onLocated = why -> ownerOf(scan, from)
+                .ifPresentOrElse(
+                        ask,
+                        () -> then.accept(Result.failed(
+                                Result.Fault.UNAVAILABLE, why.equals(NO_OWNER) ? whyUnrouted(scan, from) : why)));
+        ownerOf(scan, from).ifPresentOrElse(ask, () -> locate(route, onLocated));
+    }
+
+    /** Just after a leader has answered. */
+    private String whyUnrouted(Scan scan, Scan.Cursor from) {
+        if (!answersScans) {
+            return Scan.REFUSED + "the job needs feature level " + Feature.SCANS.level()
+                    + " for that; once all its nodes are upgraded, run 'tidewater raise-feature-level'";
+        }
+        return routesOf(scan.stage())
+                        .filter(it -> !from.fits(layoutOf(it), it.partitions()))
+                        .isPresent()
+                ? Scan.REFUSED
+                        + "the cursor is of another job, or the stage has been laid out anew; begin again without it"
+                : "the next range of partition " + from.partition() + " has no owner now";
+    }
+
     /** Refreshes a key's route, and passes on what to say if there still is none. */
     private void locate(Request.Locate read, Consumer<String> then) {
         Optional<JobId> asking = exchange.job();
@@ -275,7 +334,9 @@ public final class Client {
                     }
                     Routes known = routes.computeIfAbsent(
                             read.stage(), _ -> new Routes(partitioner.get(), owners.partitions(), new HashMap<>()));
-                    known.owners().put(known.partitionOf(read.key()), owners.owners());
+                    answersScans = owners.answersScans();
+                    int partition = read.partition().filter(_ -> answersScans).orElse(known.partitionOf(read.key()));
+                    known.owners().put(Math.min(partition, known.partitions() - 1), owners.owners());
                     owners.all().ifPresent(all -> {
                         routedPlans.put(read.stage(), all.plan());
                         known.owners()
@@ -283,7 +344,7 @@ public final class Client {
                                         .collect(Collectors.groupingBy(owner ->
                                                 all.ids().indexOf(owner.range().partition()))));
                     });
-                    then.accept("the key's range has no owner now");
+                    then.accept(NO_OWNER);
                 }
                 case Result.Failed<Response.Owners> failed -> then.accept(failed.detail());
             }
@@ -295,13 +356,24 @@ public final class Client {
     }
 
     private Optional<Address> ownerOf(Request.Read read) {
-        int hash = Keys.hash(read.key());
-        return Stream.ofNullable(routes.get(stageOf(read)))
-                .filter(_ -> routedJob.equals(exchange.job()))
-                .flatMap(known -> known.owners().getOrDefault(known.partitionOf(read.key()), List.of()).stream())
-                .filter(owner -> owner.range().slice().contains(hash))
-                .map(Grant.Source::address)
-                .findFirst();
+        return routesOf(stageOf(read))
+                .flatMap(known -> known.ownerOf(known.partitionOf(read.key()), Keys.hash(read.key())));
+    }
+
+    private Optional<Address> ownerOf(Scan scan, Scan.Cursor from) {
+        return routesOf(scan.stage())
+                .filter(known -> answersScans && from.fits(layoutOf(known), known.partitions()))
+                .flatMap(
+                        known -> known.ownerOf(from.partition(), from.position().hash()));
+    }
+
+    /** A growth of the input leaves it as it is, since keys keep their home partitions. */
+    private String layoutOf(Routes known) {
+        return instance + "/" + known.partitioner().name() + "/" + known.partitions();
+    }
+
+    private Optional<Routes> routesOf(String stage) {
+        return Optional.ofNullable(routes.get(stage)).filter(_ -> routedJob.equals(exchange.job()));
     }
 
     private <T extends Response> void tryController(Request request, Class<T> answer, Consumer<Result<T>> then) {
@@ -325,7 +397,13 @@ public final class Client {
 
     /** Whether to ask again would only get the same. */
     private static boolean isFinal(Result<?> result) {
-        return !(result instanceof Result.Failed<?> failed) || failed.detail().startsWith(ReadAnswer.TOO_LARGE);
+        return !(result instanceof Result.Failed<?> failed) || isRefusal(failed);
+    }
+
+    /** Whether the request itself is at fault, and not the moment. */
+    public static boolean isRefusal(Result.Failed<?> failed) {
+        return failed.detail().startsWith(ReadAnswer.TOO_LARGE)
+                || failed.detail().startsWith(Scan.REFUSED);
     }
 
     /** A refusal to start explains every other failure. After it come a leader's, a standby's trouble, and silence. */

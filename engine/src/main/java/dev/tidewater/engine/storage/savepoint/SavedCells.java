@@ -5,8 +5,11 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.sst.MergedScan;
 import dev.tidewater.engine.storage.sst.SstFiles;
+import dev.tidewater.engine.storage.sst.SstView;
+import dev.tidewater.engine.storage.sst.StateScan;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 
 /** Reads all that a savepoint holds, straight from the store and in bounded memory. */
 public final class SavedCells {
@@ -26,8 +29,21 @@ public final class SavedCells {
 
     /** Goes through the part's values and then its entries, each by key and name. */
     public void forEach(Checkpoint part, Visitor visitor) throws IOException {
+        forEachIn(part.layers(), visitor);
+    }
+
+    /** Only the cells from one name up to but not including another. It does not read the runs that have none of them. */
+    public void forEach(Checkpoint part, byte[] from, byte[] until, Visitor visitor) throws IOException {
+        forEachIn(StateScan.layersFor(files, part.layers(), from, until), (key, cell) -> {
+            if (cell.compareTo(from) >= 0 && cell.compareTo(until) < 0) {
+                visitor.visit(key, cell);
+            }
+        });
+    }
+
+    private void forEachIn(List<SstView> layers, Visitor visitor) throws IOException {
         CellReader cell = new CellReader();
-        MergedScan.run(files, part.layers(), (_, group) -> {
+        MergedScan.run(files, layers, (_, group) -> {
             byte[] key = Arrays.copyOfRange(group.array(), group.keyStart(), group.keyStart() + group.keyLength());
             for (cell.reset(group); cell.next(); ) {
                 visitor.visit(key, cell);

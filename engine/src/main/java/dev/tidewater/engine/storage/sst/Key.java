@@ -5,7 +5,7 @@ import dev.tidewater.engine.storage.cell.Groups;
 import java.util.Arrays;
 
 /** A key with its hash. Runs order keys by hash, then as unsigned bytes. */
-record Key(int hash, byte[] bytes) {
+record Key(int hash, byte[] bytes) implements Comparable<Key> {
     static Key of(byte[] bytes) {
         return new Key(Keys.hash(bytes), bytes);
     }
@@ -21,6 +21,11 @@ record Key(int hash, byte[] bytes) {
         }
         return Arrays.compareUnsigned(
                 left.array(), left.keyStart(), endOfKey(left), right.array(), right.keyStart(), endOfKey(right));
+    }
+
+    @Override
+    public int compareTo(Key other) {
+        return hash != other.hash ? Integer.compare(hash, other.hash) : Arrays.compareUnsigned(bytes, other.bytes);
     }
 
     int compareTo(Groups group) {

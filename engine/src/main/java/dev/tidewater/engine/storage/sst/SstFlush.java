@@ -9,11 +9,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Sorts the groups of some sections by key, without moving their bytes, and writes them as a run of each family. */
 final class SstFlush {
     private interface OfKey {
         void take(Key key, List<OneGroup> groups) throws IOException;
+    }
+
+    /** The sources stand on their groups, and are valid only during the call. */
+    interface KeyVisitor {
+        void visit(Key key, List<? extends CellSource> sources) throws IOException;
     }
 
     /** An open group takes ten times the memory of a small one's bytes, and a hot key can have millions. */
@@ -66,19 +72,23 @@ final class SstFlush {
 
     /** Each writer takes the cells of its own family. */
     void writeTo(SstWriter... writers) throws IOException {
-        OfKey write = (key, groups) -> {
-            List<OneGroup> live = withoutOverwritten(groups);
+        forEachKeyWhile(() -> true, (key, live) -> {
             for (SstWriter out : writers) {
                 out.write(key, live);
             }
-        };
+        });
+    }
+
+    /** Goes through the keys in order. It asks whether to go on before each hash. */
+    void forEachKeyWhile(BooleanSupplier goesOn, KeyVisitor visitor) throws IOException {
+        OfKey visit = (key, groups) -> visitor.visit(key, withoutOverwritten(groups));
         int next = 0;
-        while (next < count) {
+        while (next < count && goesOn.getAsBoolean()) {
             int first = next;
             while (next < count && high(order[next]) == high(order[first])) {
                 next++;
             }
-            forEachKey(next - first <= MAX_OPEN_GROUPS ? open(first, next) : condense(first, next), write);
+            forEachKey(next - first <= MAX_OPEN_GROUPS ? open(first, next) : condense(first, next), visit);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.sst.BlockIndex.Parts;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -29,6 +30,11 @@ final class SstScan extends CellSource {
     private @Nullable Key key;
     private boolean ended;
 
+    /** Where it is to begin, until it has come there. */
+    private @Nullable Key soughtKey;
+
+    private byte[] soughtName = CellNames.FIRST;
+
     private SstScan(SstReader reader, int age, BooleanSupplier cancelled) throws IOException {
         this.reader = reader;
         this.age = age;
@@ -51,6 +57,21 @@ final class SstScan extends CellSource {
                 scan.advance();
                 holders.add(scan);
             }
+        }
+
+        /**
+         * Begins at a key, in the block that would hold a name of it. So it may give some of that key's earlier cells, but not all.
+         *
+         * @param firstAge that of the newest layer
+         */
+        static Keys from(Key key, byte[] name, List<SstReader> newestFirst, int firstAge) throws IOException {
+            Keys keys = new Keys(List.of(), () -> false);
+            for (SstReader reader : newestFirst) {
+                SstScan scan = new SstScan(reader, firstAge + keys.holders.size(), () -> false);
+                scan.seek(key, name);
+                keys.holders.add(scan);
+            }
+            return keys;
         }
 
         /** Null at the end. What is left of the last key is passed over. */
@@ -107,6 +128,26 @@ final class SstScan extends CellSource {
         return !ended && key != null && key.compareTo(group) == 0;
     }
 
+    private void seek(Key target, byte[] name) throws IOException {
+        soughtKey = target;
+        soughtName = name;
+        segmentsLeft = partsLeftIn(root.segments());
+        do {
+            advance();
+        } while (!ended && target.compareTo(group) > 0);
+        soughtKey = null;
+    }
+
+    private Parts partsLeftIn(BlockIndex directory) {
+        Parts parts = directory.partsOf(slice);
+        if (soughtKey == null) {
+            return parts;
+        }
+        int first =
+                directory.find(soughtKey, soughtName, CellNames.LAST).parts().from();
+        return new Parts(Math.max(parts.from(), first), parts.until());
+    }
+
     private void advance() throws IOException {
         do {
             while (group.next()) {
@@ -129,7 +170,7 @@ final class SstScan extends CellSource {
                 blocksLeft = blocksLeft.skip(fetched.size());
             } else if (!segmentsLeft.isEmpty()) {
                 blocks = reader.uncachedIndex(root, segmentsLeft.from()).blocks();
-                blocksLeft = blocks.partsOf(slice);
+                blocksLeft = partsLeftIn(blocks);
                 segmentsLeft = segmentsLeft.skip(1);
             } else {
                 return false;

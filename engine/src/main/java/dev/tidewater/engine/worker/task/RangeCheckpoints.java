@@ -68,7 +68,7 @@ public final class RangeCheckpoints {
     }
 
     /** As of the last commit sealed, without its lineage. */
-    Checkpoint sealed() {
+    public Checkpoint sealed() {
         return sealed;
     }
 

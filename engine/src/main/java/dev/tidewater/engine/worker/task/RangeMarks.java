@@ -9,6 +9,7 @@ import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.call.VersionLoads;
 import dev.tidewater.engine.worker.order.RangePosition;
 import dev.tidewater.engine.worker.order.StartedCalls;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** How far one range has come in event time, as later stages and readers may be told. */
@@ -77,10 +78,14 @@ public final class RangeMarks {
 
     /** No crash can take this back, so even a stale read may go by it. */
     public long committedWatermarkOf(int hash) {
+        return committedWatermarks().applyAsLong(hash);
+    }
+
+    /** By hash, as they are now. The function is thread-safe, since what it is made of never changes. */
+    public IntToLongFunction committedWatermarks() {
         Checkpoint counted = checkpoints.counted();
-        return counted.added().isEmpty()
-                ? counted.watermarkOf(hash)
-                : Math.max(checkpoints.countedWatermark(), keys.leastWatermarkOf(hash));
+        long seen = checkpoints.countedWatermark();
+        return counted.added().isEmpty() ? counted::watermarkOf : hash -> Math.max(seen, keys.leastWatermarkOf(hash));
     }
 
     public Holding holding() {

@@ -7,6 +7,7 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.CellPosition;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
@@ -15,6 +16,7 @@ import dev.tidewater.engine.storage.cell.RangeDeletions;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,15 +68,69 @@ class LayeredReadModelTest {
         assertThat(savedPagesRead).isPositive();
     }
 
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void scansOfAStateAgreeWithSortedMaps(int seed) throws IOException {
+        random = new Random(seed);
+        files = new SstFiles(disk, store, List.of(16, 64, 200, 4096).get(seed % 4), 1 << 20);
+        KEYS.forEach(key -> model.put(key, Cells.none()));
+        for (int step = 0; step < 40; step++) {
+            if (!layers.isEmpty() && random.nextInt(3) == 0) {
+                merge("run-" + step);
+            }
+            List<byte[]> sections = List.of(someSection(), someSection());
+            checkStateScan(sections);
+            fold("run-" + step, sections);
+            checkStateScan(List.of());
+        }
+    }
+
+    /** Each step sees the layers cut at another hash, as after a split and a merge. */
+    private void checkStateScan(List<byte[]> sections) throws IOException {
+        String state = pick(STATES);
+        byte[] from = someStart(state);
+        byte[] until = random.nextInt(8) == 0 ? CellNames.after(from) : someEnd(state, from);
+        String prefix = pick(List.of("", "", "t"));
+        List<String> found = new ArrayList<>();
+        for (Optional<CellPosition> next = Optional.of(CellPosition.startOf(0)); next.isPresent(); ) {
+            int cut = random.nextInt(1, Slice.ALL.until());
+            List<SstView> halves = new ArrayList<>(SstViews.within(new Slice(0, cut), layers));
+            halves.addAll(SstViews.within(new Slice(cut, Slice.ALL.until()), layers));
+            StateScan.Query query =
+                    new StateScan.Query(prefix.getBytes(UTF_8), from, until, 1 << random.nextInt(7), (_, _) -> true);
+            StateScan.Step step = StateScan.run(files, halves, sections, Slice.ALL, next.get(), query);
+            for (StateScan.Row row : step.rows()) {
+                Cells.describe(new Page(from, until, row.cells()))
+                        .forEach(cell -> found.add(new String(row.key(), UTF_8) + cell));
+            }
+            next = step.next();
+        }
+        assertThat(found)
+                .isEqualTo(KEYS.stream()
+                        .filter(key -> key.startsWith(prefix))
+                        .sorted(Comparator.comparingInt(Cells::hash))
+                        .flatMap(key -> Cells.describe(model.get(key).subMap(from, until)).stream()
+                                .map(cell -> key + cell))
+                        .toList());
+    }
+
     private void fold(String name) throws IOException {
+        fold(name, List.of(someSection()));
+    }
+
+    private void fold(String name, List<byte[]> sections) throws IOException {
+        for (ColumnFamily family : ColumnFamily.ofState()) {
+            insert(0, files.fold(name + family, family, Slice.ALL, sections));
+        }
+    }
+
+    private byte[] someSection() {
         ByteWriter section = new ByteWriter(64);
         for (int groups = random.nextInt(1, 12); groups > 0; groups--) {
             String key = pick(KEYS);
             section.write(Cells.group(key, change(model.get(key))));
         }
-        for (ColumnFamily family : ColumnFamily.ofState()) {
-            insert(0, files.fold(name + family, family, Slice.ALL, List.of(section.toArray())));
-        }
+        return section.toArray();
     }
 
     /** Changes a key, and returns the cells that say how. */

@@ -113,6 +113,11 @@ public final class Twin {
         });
     }
 
+    /** See {@link ScanAudit}. */
+    public void requireRightScans() {
+        new ScanAudit(this, patience).check(build.job().stages());
+    }
+
     private Optional<String> judge(Coverage coverage) {
         return new Batch(recipe(), script, scenario, history, observed, coverage).judge();
     }
