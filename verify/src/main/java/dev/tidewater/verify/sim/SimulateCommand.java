@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.twins.Trait;
 import dev.tidewater.verify.sim.twins.TwinSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
+import dev.tidewater.verify.sim.world.ScanSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.Violation;
@@ -202,6 +203,7 @@ public final class SimulateCommand implements Callable<Integer> {
         if (coverage) {
             Stream<Enum<?>> saving = Stream.<Enum<?>[]>of(
                             SaveSituation.values(),
+                            ScanSituation.values(),
                             InputSituation.values(),
                             TableSituation.values(),
                             Trait.values(),
