@@ -23,6 +23,23 @@ A range's lineage is all of its committed state, and every part of it is immutab
 - **It needs the token that operates**, as an export does. Prometheus holds the token that reads, and an upgrade should not let it list every key.
 - **An excerpt begins with a line of another type**, and not with a new field. An older build would skip a field, and import a savepoint that lacked the other states.
 
+## What it costs
+A billing job with 4 partitions and two workers. Kafka, the job and the reader shared three cores of a machine whose load was 80 to 120, so these are upper bounds. Each scan gave exactly the keys and values of the export.
+The command's times are the worst of three, with its JVM's start. The others are of one run.
+
+| seconds | 20,000 events | 2 million |
+| --- | ---: | ---: |
+| `scan` of the totals (201, and 20,001) | 1.8 | 1.8 |
+| the same over HTTP | 0.4 | 0.5 |
+| `export --state` of the totals (18 KB, and 1.8 MB) | 1.7 | 1.9 |
+| `scan` of the ids, one for each event | 2.1 | 19.9 |
+| the same over HTTP | 0.6 | 17.5 |
+| `export --state` of the ids | 1.4 | 10.7 |
+| the whole export (4.8 MB, and 498 MB) | 1.7 | 20.2 |
+
+At 2,000 events/s, three stretches of 7 s with a scan of the ids alternated with three without. In all six the p99 of `latency_seconds` was in the bucket from 50 to 100 ms, so the scan added under 50 ms.
+That histogram is too coarse to say how much less, and no heavier load was tried.
+
 ## How it is checked
 `simulate --job SCANS` holds each page to P3 for the keys that it shows and those that it leaves out, through faults and moves, and ends one scan across a growth.
 Each disturbed twin ends by comparing a scan of every declared state with reads by name, so after backlogs, restores and changes of the graph. No simulated scan is under way during a restore or a change of the graph.
