@@ -16,4 +16,4 @@ Such a partition is now also left out only for records from before the cut, whic
 
 **Why no check saw it.** The simulator's log gave any record to any read, so no simulated worker ever needed a loan. It can now count records as large.
 
-**Tests.** `LookupsAfterAGrowthTest` has each case, and one with more large records than loans. Half the scripts of the twins' trait `EVENTS_AND_TIMERS_AFTER_A_GROWTH` have large records.
+**Tests.** `LookupsAfterAGrowthTest` has each case, and one with more large records than loans. Half the scripts of the twins' trait `EVENTS_AND_TIMERS_AFTER_A_GROWTH` have large records. Without the fix, 3 of its first 10 seeds fail.

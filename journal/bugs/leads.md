@@ -32,4 +32,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - If a job that goes by the senders' bytes loses its control log, a controller without `--partitions` asks for a `-rekeyed` topic before it advises `--recover-job`.
-- If nodes' clocks jump, a plain `join` can ask for `order-join` although its senders' clocks are right. It gave no wrong row. `simulate --job TWINS` showed that with `--trait LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE --seed 6` and `--trait JOIN_WITH_HELD_CHANGES --seed 223`. Neither was traced.
+- If nodes' clocks jump, a plain `join` can ask for `order-join` although its senders' clocks are right. It gave no wrong row. `simulate --job TWINS` showed that with `--trait LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE --seed 6` and `--trait JOIN_WITH_HELD_CHANGES --seed 223`. Both pass on the engine of 952ee5601 with the same disturbances, but its random draws differ, so that proves no regression. Each blocked event was sent during a backlog that followed a jump. The cause was not found. `RowChoice.cameEarlier` is a suspect, since it compares stamps in a gap with the time of day; so is the standby's clock in `TickClock.recall`, which is newer.
