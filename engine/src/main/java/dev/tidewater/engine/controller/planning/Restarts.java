@@ -43,6 +43,7 @@ final class Restarts {
     /** The workers' ids by their terms, which the control log forgets when a term ends. */
     private final Map<Term, String> ids = new HashMap<>();
 
+    private long idsNotedAt = -1;
     private long heldAfterPlan = -1;
     private long heldUntilNanos;
 
@@ -111,6 +112,9 @@ final class Restarts {
     /** The spares that have just come back with much of the state that other workers are still fetching from the store. */
     List<Term> returned() {
         noteIds();
+        if (candidates.termsOf(Role.SPARE).allMatch(examined::contains)) {
+            return List.of();
+        }
         List<Term> spares = candidates.fill(List.of(), Integer.MAX_VALUE, List.of(Role.SPARE));
         examined.removeIf(term -> !heartbeats.isAlive(term));
         List<Term> fresh =
@@ -133,6 +137,10 @@ final class Restarts {
     }
 
     private void noteIds() {
+        if (idsNotedAt == state.rosterChanges()) {
+            return;
+        }
+        idsNotedAt = state.rosterChanges();
         state.members().forEach(member -> ids.put(member.term(), member.id()));
         if (ids.size() > state.members().size() && !candidates.hasOrphans()) {
             ids.keySet().retainAll(state.members().stream().map(Member::term).collect(Collectors.toSet()));

@@ -6,8 +6,8 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
-import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.controller.planning.Planning;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Growth;
@@ -58,6 +58,7 @@ public final class GrowthFollower {
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
+    private final ReportWatch withSightings;
     private final Planning planning;
     private final GrowthCompletion completion;
     private final GrowthCuts cuts;
@@ -68,6 +69,7 @@ public final class GrowthFollower {
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
+        this.withSightings = heartbeats.watchRanges(range -> !range.sightings().isEmpty());
         this.planning = planning;
         this.completion = new GrowthCompletion(context, heartbeats);
         this.cuts = new GrowthCuts(context);
@@ -353,9 +355,8 @@ public final class GrowthFollower {
     /** Those of numbers that the job does not read by yet. */
     private Map<Integer, List<GrowthSighting>> sightingsByStage() {
         Map<Integer, List<GrowthSighting>> found = new TreeMap<>();
-        for (Member member : state.members()) {
-            for (RangeStatus range :
-                    heartbeats.reportOf(member.term()).map(Report::ranges).orElse(List.of())) {
+        for (Report report : withSightings.reports()) {
+            for (RangeStatus range : report.ranges()) {
                 for (GrowthSighting sighting : range.sightings()) {
                     int stage = state.layout().stageOf(range.range().partition());
                     if (sighting.partitions() > inputOf(stage).topicPartitions() && state.isCurrent(range.epoch())) {

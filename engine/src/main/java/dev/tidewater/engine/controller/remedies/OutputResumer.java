@@ -6,6 +6,7 @@ import dev.tidewater.engine.controller.log.LoggedTails;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.ClosingTerms;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Receipt;
@@ -40,6 +41,7 @@ final class OutputResumer {
 
     private final LeaderContext context;
     private final HeartbeatTracker heartbeats;
+    private final ReportWatch doubting;
     private final ClosingTerms closingTerms;
     private final JournalReplacer journalReplacer;
 
@@ -51,6 +53,7 @@ final class OutputResumer {
         this.journalReplacer = journalReplacer;
         this.context = context;
         this.heartbeats = heartbeats;
+        this.doubting = heartbeats.watch(report -> !report.outputDoubts().isEmpty());
         this.closingTerms = closingTerms;
     }
 
@@ -97,7 +100,10 @@ final class OutputResumer {
     }
 
     List<Blocked> findAll() {
-        Stream<Blocked> open = context.state().members().stream()
+        Stream<Blocked> open = Stream.concat(doubting.terms().stream(), closingTerms.open().stream())
+                .distinct()
+                .sorted()
+                .map(context.state()::member)
                 .flatMap(member -> doubtsOf(member).stream().map(doubt -> new Blocked(member.admission(), doubt)));
         Stream<Blocked> ended = context.state().outputs().unfinished().stream()
                 .flatMap(left -> closingTerms.doubtsOf(left.term(), left.resumptions()).stream()
