@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.HungCall;
@@ -33,9 +34,16 @@ import java.util.stream.Stream;
 
 /** Tells each worker all that it is to hold, whenever that changes and until it has heard. */
 public final class Assignments {
+    /** So many cost the leader next to nothing, and a small job's figures stay as fresh as they can be. */
+    private static final int FEWEST_REPORTS_PER_BEAT = 250;
+
+    /** A report then still comes within the failure timeout. */
+    private static final int MOST_BEATS_PER_REPORT = 4;
+
     private final LeaderContext context;
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
+    private final ReportWatch holding;
     private final Set<Term> toSend = new TreeSet<>();
     private final List<Address> upToDate = new ArrayList<>();
 
@@ -48,6 +56,8 @@ public final class Assignments {
         this.context = context;
         this.state = context.state();
         this.heartbeats = heartbeats;
+        this.holding = heartbeats.watch(
+                report -> report.restatement().checkpoints().stream().anyMatch(Assignments::mayHoldRecords));
         this.fencedNanos = Optional.of(context.nanos()).filter(_ -> state.plan().number() > 0);
     }
 
@@ -143,10 +153,16 @@ public final class Assignments {
     /** Answers the heartbeats that needed no news. One by one, each answer would wake the network's thread. */
     public void tick() {
         heldRecords = findHeldRecords();
-        Message.Unchanged unchanged =
-                new Message.Unchanged(context.exchange().address(), heldRecords, findIdleUntilWatermark());
-        upToDate.forEach(worker -> context.exchange().send(worker, unchanged));
+        Message.Unchanged unchanged = new Message.Unchanged(
+                context.exchange().address(), heldRecords, findIdleUntilWatermark(), pulsesPerReport());
+        context.exchange().sendToAll(upToDate, unchanged);
         upToDate.clear();
+    }
+
+    /** A power of two less one, so that the third of the heartbeats which standbys get has reports too. */
+    private int pulsesPerReport() {
+        int beats = Math.clamp(state.members().size() / FEWEST_REPORTS_PER_BEAT, 1, MOST_BEATS_PER_REPORT);
+        return state.layout().has(Feature.PULSES) ? Integer.highestOneBit(beats) - 1 : 0;
     }
 
     public void resend(Term term) {
@@ -259,15 +275,18 @@ public final class Assignments {
 
     /** Those in the workers' last checkpoints. */
     private List<HeldRecord> findHeldRecords() {
-        Stream<Checkpoint> reported = state.members().stream()
-                .flatMap(member -> heartbeats.reportOf(member.term()).stream())
-                .flatMap(report -> report.restatement().checkpoints().stream());
-        return reported.filter(
-                        checkpoint -> !checkpoint.source().futureRecords().isEmpty()
-                                || !checkpoint.added().isEmpty())
+        return holding.reports().stream()
+                .flatMap(report -> report.restatement().checkpoints().stream())
+                .filter(Assignments::mayHoldRecords)
                 .flatMap(this::heldRecordsIn)
                 .distinct()
                 .toList();
+    }
+
+    private static boolean mayHoldRecords(Checkpoint checkpoint) {
+        return !checkpoint.source().futureRecords().isEmpty()
+                || checkpoint.added().stream()
+                        .anyMatch(added -> !added.position().futureRecords().isEmpty());
     }
 
     private Stream<HeldRecord> heldRecordsIn(Checkpoint checkpoint) {

@@ -2,13 +2,16 @@ package dev.tidewater.engine.controller.membership;
 
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.journal.JournalRecord;
+import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Checkup;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Report;
@@ -16,6 +19,9 @@ import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -32,6 +38,7 @@ public final class FailureDetector {
     private final HeartbeatTracker heartbeats;
     private final Admissions admissions;
     private final BiConsumer<Member, String> fence;
+    private final Memo<List<Term>> orderedToEnd;
     private final SilenceRule silence;
     private final SickWorkers sickWorkers;
     private final SlowWorkers slowWorkers;
@@ -54,6 +61,12 @@ public final class FailureDetector {
         this.heartbeats = heartbeats;
         this.admissions = admissions;
         this.fence = fence;
+        this.orderedToEnd = heartbeats.whileRosterStands(() -> context.state().members().stream()
+                .filter(member -> !member.resumptions().isEmpty()
+                        || context.state().layout().outdates(member.term()))
+                .map(Member::term)
+                .filter(heartbeats::isAlive)
+                .toList());
         this.silence = new SilenceRule(context, heartbeats, storeAnswers);
         this.sickWorkers = new SickWorkers(context, heartbeats, storeLacksRuns, fence);
         this.slowWorkers = new SlowWorkers(
@@ -67,8 +80,8 @@ public final class FailureDetector {
     }
 
     /** May fence the term. */
-    public void onReport(Member member, Report report) {
-        slowWorkers.onReport(member, report);
+    public void onHeartbeat(Member member, Report latest, Optional<Checkup> checkup) {
+        slowWorkers.onHeartbeat(member, latest, checkup);
     }
 
     /** A join can be late, so it ends no term by itself. The term must still fall silent. */
@@ -100,26 +113,31 @@ public final class FailureDetector {
                 Math.max(0, elapsedNanos - 2 * context.settings().tickInterval().toNanos());
         lastTickNanos = now;
 
-        List<Member> alive = context.state().members().stream()
-                .filter(member -> heartbeats.isAlive(member.term()))
-                .toList();
-        silence.tick(alive, now);
+        silence.tick(now);
         answered = 0;
         unanswered = 0;
-        for (Member member : alive) {
-            HeartbeatTracker.Presence presence = heartbeats.of(member.term());
+        Set<Term> suspects = new TreeSet<>(orderedToEnd.get());
+        for (HeartbeatTracker.Presence presence : heartbeats.alive()) {
             presence.deadlineNanos += presence.untold ? elapsedNanos : pausedNanos;
-            if (heartbeats.isResponsive(member.term())) {
+            if (presence.isResponsive(now)) {
                 answered += presence.unanswered ? 0 : 1;
                 unanswered += presence.unanswered ? 1 : 0;
+            }
+            if (presence.isQuiet(now)
+                    || now >= presence.deadlineNanos
+                    || presence.behindSinceNanos < now
+                    || presence.stalled) {
+                suspects.add(presence.term);
+            } else {
+                presence.wellSinceNanos = Long.MAX_VALUE;
             }
         }
         context.decisions().noteWhetherAlone(answered + unanswered == 0);
         // If nobody at all is heard, it is likely this controller that is cut off, and there is nobody to take over.
-        if (alive.stream().anyMatch(member -> heartbeats.isResponsive(member.term())) || admissions.isAnyoneWaiting()) {
-            alive.forEach(member -> check(member, heartbeats.of(member.term()), now));
+        if (answered + unanswered > 0 || admissions.isAnyoneWaiting()) {
+            suspects.forEach(term -> check(context.state().member(term), heartbeats.of(term), now));
         }
-        sickWorkers.tick(alive);
+        sickWorkers.tick();
         slowWorkers.tick(now);
     }
 
