@@ -89,6 +89,11 @@ public final class ClosingTerms {
         return closers.remove(term) != null;
     }
 
+    /** Those that have yet to end. */
+    public Set<Term> open() {
+        return closers.keySet();
+    }
+
     /** @see OutputFinisher#doubts */
     public List<OutputDoubt> doubtsOf(Term term, List<Resumption> resumptions) {
         return finisherOf(term).map(finisher -> finisher.doubts(resumptions)).orElse(List.of());
