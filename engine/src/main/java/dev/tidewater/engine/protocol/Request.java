@@ -100,7 +100,7 @@ public sealed interface Request {
     /**
      * Of the owner of a position, once the job has {@link Feature#SCANS}. Answered with {@link Response.Scanned}.
      *
-     * @param partition as Kafka numbers it
+     * @param partition its number in its stage
      */
     @Case(1060)
     record ScanStep(

@@ -111,7 +111,7 @@ final class ScanHandler {
         Stages stages = taskContext.stages();
         int partition = task.range().partition();
         return task.range().slice().contains(request.from().hash())
-                && stages.layout().locate(partition).index() == request.partition()
+                && stages.layout().ids().indexOf(partition) == request.partition()
                 && stages.of(partition).stage().name().equals(request.scan().stage());
     }
 
