@@ -25,6 +25,7 @@ final class HttpReads {
     private final List<Reads> sample = new ArrayList<>();
     private final AtomicLong answered = new AtomicLong();
     private final AtomicLong failed = new AtomicLong();
+    private final AtomicLong slowestMicros = new AtomicLong();
     private final URI keys;
     private int turn;
 
@@ -47,10 +48,17 @@ final class HttpReads {
         return failed.get();
     }
 
+    /** Since this was last called. */
+    long takeSlowestMillis() {
+        return slowestMicros.getAndSet(0) / 1000;
+    }
+
     void step() throws InterruptedException {
         Thread.sleep(PAUSE);
         turn = (turn + 1) % sample.size();
+        long startMicros = WallClock.micros();
         (read(sample.get(turn)) ? answered : failed).incrementAndGet();
+        slowestMicros.accumulateAndGet(WallClock.micros() - startMicros, Math::max);
     }
 
     void close() {

@@ -103,6 +103,11 @@ public final class Load implements Workload {
     }
 
     @Override
+    public long takeSlowestReadMillis() {
+        return reads.map(HttpReads::takeSlowestMillis).orElse(0L);
+    }
+
+    @Override
     public long sendHistory() {
         int days = spec.history().days();
         int firstDay = spec.imported() ? spec.freshDays() : 0;

@@ -44,6 +44,11 @@ public interface Workload {
         return 0;
     }
 
+    /** How long the slowest read by key has taken since this was last called; 0 if there was none. */
+    default long takeSlowestReadMillis() {
+        return 0;
+    }
+
     /** Sends the history as fast as its results come back, and returns how many events that takes. */
     long sendHistory();
 

@@ -49,6 +49,8 @@ class Moves extends Scenario {
         CONTROL,
         GROW,
         SHRINK,
+        /** A worker gets SIGTERM, and a spare takes its place, as in each step of an upgrade. */
+        DRAIN,
         /** Keeps the size and the load, for faults that the machines are told to have. */
         HOLD
     }
@@ -67,7 +69,7 @@ class Moves extends Scenario {
             paramLabel = "STEP",
             defaultValue = "control,grow,shrink",
             description = "What is measured in each case, in order. The control has the smaller number of workers."
-                    + " A last step 'hold' lasts until the --until-file exists.")
+                    + " In 'drain' a worker gets SIGTERM. A last step 'hold' lasts until the --until-file exists.")
     List<Step> steps;
 
     @Option(names = "--rounds", defaultValue = "1", description = "How often to go through the cases.")
@@ -173,7 +175,11 @@ class Moves extends Scenario {
 
     @Override
     int neededSpares() {
-        return steps.contains(Step.GROW) ? options.peak - startingWorkers() : 0;
+        return usesSpares() ? options.peak - startingWorkers() : 0;
+    }
+
+    private boolean usesSpares() {
+        return steps.contains(Step.GROW) || steps.contains(Step.DRAIN);
     }
 
     @Override
@@ -234,9 +240,9 @@ class Moves extends Scenario {
             run.resizeQuietly(size);
             catchUp(run);
         }
-        if (step == Step.GROW) {
+        if (step == Step.GROW || step == Step.DRAIN) {
             provideWarmWorkers(run, options.peak);
-        } else if (step == Step.CONTROL && steps.contains(Step.GROW)) {
+        } else if (step == Step.CONTROL && usesSpares()) {
             // The next spare warms up meanwhile, on its own cores.
             run.provideWorkers(options.peak);
             catchUp(run);
@@ -252,10 +258,16 @@ class Moves extends Scenario {
     private void measure(Run run, Case traffic, Step step) throws InterruptedException {
         String name = traffic.name().toLowerCase(Locale.ROOT);
         begin(run, traffic);
+        var _ = run.load().takeSlowestReadMillis();
         Stretch stretch;
         if (step == Step.CONTROL) {
             run.announce(BesideControl.name(name, "no rescale"));
             stretch = run.watch(BesideControl.name(name, size + " workers"), Kind.CONTROL, options.control);
+        } else if (step == Step.DRAIN) {
+            stretch = run.disturb(
+                    BesideControl.name(name, "drain on SIGTERM"),
+                    Kind.RESCALE,
+                    run.engine().operations()::terminateWorker);
         } else {
             int from = size;
             size = step == Step.GROW ? options.peak : options.workers;
@@ -264,6 +276,7 @@ class Moves extends Scenario {
             int length = traffic == Case.ORDERS ? orders : 1;
             stretch = run.disturb(BesideControl.name(name, move), Kind.RESCALE, () -> order(run, from, length));
         }
+        run.note(format("%s: the slowest read by key took %d ms", stretch.name(), run.load().takeSlowestReadMillis()));
         run.load().give(new Cue.Calm());
         catchUp(run);
         run.announce(format("%s: p99 was %.0f ms in its worst second", stretch.name(), run.worstP99Millis(stretch)));
