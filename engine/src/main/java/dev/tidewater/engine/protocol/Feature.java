@@ -78,6 +78,12 @@ public enum Feature {
     /** A term publishes only to the partitions that the control log allows it, so that its failover need ask no others. */
     OUTPUT_SCOPES(1),
 
+    /**
+     * After an election of its journal, a term ends before every output has said whether commits were lost. An older leader would end the
+     * holds on those to which the journal has no result, without asking them.
+     */
+    UNASKED_OUTPUTS(3),
+
     /** The control log holds a platform's word that a worker's machine is off. */
     GONE_WORKERS(1),
 
@@ -163,6 +169,9 @@ public enum Feature {
 
     /** A job's timers in processing time wait for its input. Internal topics carry marks for that, which an older build would take for bad records. */
     TIMERS_AFTER_INPUT(3),
+
+    /** The control log says in which journals each adopted epoch may have spans, so that one which is silent holds back no others. */
+    INHERITED_JOURNALS(3),
 
     /** An earlier owner tells later ones itself when its pending outputs are published. */
     DIRECT_WORD_TO_HEIRS(2),
