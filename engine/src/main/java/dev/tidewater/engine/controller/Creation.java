@@ -19,6 +19,7 @@ import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.protocol.client.Client;
+import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -97,7 +98,8 @@ final class Creation {
                         ? context.ports().loop().wallMillis()
                         : 0,
                 Optional.of(new JobTopology.Graph(orders.graphVersion(), 0))
-                        .filter(graph -> graph.version() > 1 && featureLevel >= Feature.GRAPH_CHANGES.level()));
+                        .filter(graph -> graph.version() > 1 && featureLevel >= Feature.GRAPH_CHANGES.level()),
+                featureLevel >= Feature.CANONICAL_KEYS.level() && CanonicalKeys.canBeWrittenBy(context.job()));
     }
 
     private static void create(

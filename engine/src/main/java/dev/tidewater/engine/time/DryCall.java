@@ -17,6 +17,7 @@ import dev.tidewater.api.Timers;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.protocol.OutputLimits;
 import dev.tidewater.engine.protocol.Settings;
@@ -37,6 +38,9 @@ final class DryCall implements Context {
             super(null, null, false, false);
         }
     }
+
+    /** It keeps no bytes, and a codec refuses the same keys in either. */
+    private static final KeySpelling ANY_SPELLING = KeySpelling.AS_GIVEN;
 
     private final long timestampMillis;
     private final Supplier<InputRecord> input;
@@ -75,11 +79,12 @@ final class DryCall implements Context {
     @Override
     public <K, V> void emit(Output<K, V> output, K key, V value) {
         if (output.hasEventTime()) {
-            count(WholeRecords.encode(output, key, value, timestampMillis).bytes());
+            count(WholeRecords.encode(output, key, value, timestampMillis, ANY_SPELLING)
+                    .bytes());
             return;
         }
         // A codec may refuse either.
-        long bytes = (long) OutputBytes.ofKey(output, key).length
+        long bytes = (long) OutputBytes.ofKey(output, key, ANY_SPELLING).length
                 + OutputBytes.ofValue(output, value).length
                 + (output.isInternal() ? Envelope.HEADER_BYTES : 0);
         count(bytes);
@@ -87,7 +92,7 @@ final class DryCall implements Context {
 
     @Override
     public <K, V> void emit(Output<K, V> output, OutputRecord<K, V> record) {
-        count(WholeRecords.encode(output, record, timestampMillis).bytes());
+        count(WholeRecords.encode(output, record, timestampMillis, ANY_SPELLING).bytes());
     }
 
     @Override

@@ -4,6 +4,8 @@ import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,6 +116,7 @@ final class DecodedRows<K, V> {
 
     private List<Map.Entry<K, V>> decode(List<Row<K, V>> rows, Consumer<RuntimeException> onRefusal) {
         return rows.stream()
+                .sorted(Comparator.comparing(Row::listedKey, Arrays::compareUnsigned))
                 .map(row -> Map.entry(row.key(), valueOf(row, onRefusal).orElseThrow()))
                 .toList();
     }
