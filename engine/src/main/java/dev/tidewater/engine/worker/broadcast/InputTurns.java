@@ -1,25 +1,38 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
+import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.input.Arrivals;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.ConfirmedEnds;
+import dev.tidewater.engine.worker.join.SteppedTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. After two growths, several of those can read one partition. */
-final class InputTurns implements TurnSource {
+final class InputTurns implements TurnSource, Arrivals {
     private final List<PartitionTurns> sources;
     private final ConfirmedEnds ends;
     private final WindowCuts cuts;
+    private final TurnSteps steps;
+    private final BooleanSupplier areGiven;
+
+    /** The progress, by the watermark that the sources had when they made it. */
+    private final SteppedTime progress = new SteppedTime();
 
     InputTurns(
             List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
         this.cuts = cuts;
+        this.steps = steps;
+        this.areGiven = areGiven;
         this.ends = ends;
         this.sources = queues.stream()
                 .map(queue -> {
@@ -61,16 +74,59 @@ final class InputTurns implements TurnSource {
         return sources.stream().mapToLong(PartitionTurns::knownWatermark).min().orElseThrow();
     }
 
+    /** With several sources the range's watermark rises only between batches, so records that it has taken may have yet to fire their timers. */
     @Override
-    public long progressMillis() {
+    public long progressMillis(long mark) {
         long dueMillis = Long.MAX_VALUE;
+        long watermark = Long.MAX_VALUE;
         for (int i = 0; i < sources.size(); i++) {
             if (!sources.get(i).catchUp()) {
                 return WatermarkRule.NONE;
             }
             dueMillis = Math.min(dueMillis, sources.get(i).dueMillis());
+            watermark = Math.min(watermark, sources.get(i).watermark());
         }
-        return ends.deliveredMillisIfPast(dueMillis);
+        progress.add(watermark, ends.deliveredMillisIfPast(dueMillis));
+        return progress.advanceTo(mark);
+    }
+
+    @Override
+    public boolean areRecorded() {
+        return areGiven.getAsBoolean() && ends.windows().areRecorded();
+    }
+
+    @Override
+    public @Nullable RecordWindow windowOf(InputQueue source, InputBatch batch, int index) {
+        return turnsOf(source).advanceThrough(batch.records().offsets()[index])
+                ? ends.windows().find(batch.partition(), batch.records(), index)
+                : null;
+    }
+
+    @Override
+    public long endOfWindowAt(InputQueue source, long offset) {
+        return ends.windows().endOfWindowAt(source.range().partition(), offset);
+    }
+
+    @Override
+    public long unreadAfterMillis(InputQueue source) {
+        return turnsOf(source).advanceThrough(source.readOffset() - 1)
+                ? ends.unreadAfterMillis(source)
+                : WatermarkRule.NONE;
+    }
+
+    @Override
+    public Optional<Boolean> surelyPrecedes(
+            InputBatch batch, int index, InputQueue other, long otherOffset, boolean readsTicks) {
+        return ends.windows().surelyPrecedes(batch, index, other.range().partition(), otherOffset, readsTicks);
+    }
+
+    @Override
+    public long watermarkWithin(TableCut cut, long dueMillis) {
+        return Math.min(knownWatermark(), Math.max(steps.watermarkWithin(cut), steps.watermarkBefore(dueMillis)));
+    }
+
+    private PartitionTurns turnsOf(InputQueue source) {
+        return sources.stream().filter(turns -> turns.isOf(source)).findAny().orElseThrow();
     }
 
     long aheadMillis() {
