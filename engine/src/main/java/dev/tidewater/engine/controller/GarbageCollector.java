@@ -9,6 +9,7 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.log.UnfinishedTerm;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.ScatteredOutputs;
+import dev.tidewater.engine.controller.remedies.LateFiler;
 import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.controller.storage.ReportedFloors;
@@ -70,6 +71,7 @@ final class GarbageCollector {
     private final ControlCopies copies;
     private final StageTrimmer stages;
     private final ReportedFloors floors;
+    private final LateFiler lateFiler;
     private final RunPartitions runPartitions = new RunPartitions();
     private final Map<Partition, Long> trimmedTo = new HashMap<>();
 
@@ -85,7 +87,9 @@ final class GarbageCollector {
             StoreAudit audit,
             SavepointTaker savepoints,
             ControlCopies copies,
-            ReportedFloors floors) {
+            ReportedFloors floors,
+            LateFiler lateFiler) {
+        this.lateFiler = lateFiler;
         this.floors = floors;
         this.copies = copies;
         this.savepoints = savepoints;
@@ -258,6 +262,7 @@ final class GarbageCollector {
                         runPartitions.beyondTheUnheard(audited).and(runPartitions.beyondTheUnheard(latest))));
             }
             replaceScatterNotes(listing);
+            delete(lateFiler.garbageAmong(listing));
         }
     }
 
