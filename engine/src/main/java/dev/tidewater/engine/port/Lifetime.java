@@ -73,11 +73,6 @@ public final class Lifetime {
         }
 
         @Override
-        public boolean hasIdleCore() {
-            return outer.loop().hasIdleCore();
-        }
-
-        @Override
         public ProcessorTime processorTime() {
             return outer.loop().processorTime();
         }

@@ -8,16 +8,16 @@ public final class ManualLoop implements Loop {
     private final TreeMap<Long, Runnable> due = new TreeMap<>();
     private long now;
     private long busyNanos;
-    private long waitedNanos;
-    private boolean hasIdleCore;
+    private long idleNanosWhenFilled = -1;
+    private long filledNanos;
 
     /** Returns whether there was anything to run. */
     boolean runNext() {
         if (due.isEmpty()) {
             return false;
         }
-        now = due.firstKey();
-        due.remove(now).run();
+        now = Math.max(now, due.firstKey());
+        due.pollFirstEntry().getValue().run();
         return true;
     }
 
@@ -26,7 +26,7 @@ public final class ManualLoop implements Loop {
         while (!due.isEmpty() && due.firstKey() < end) {
             runNext();
         }
-        now = end;
+        now = Math.max(now, end);
     }
 
     @Override
@@ -47,28 +47,27 @@ public final class ManualLoop implements Loop {
         busyNanos += nanos;
     }
 
-    /** Says that for part of its busy time the loop did not run. */
-    void waitedForACore(long nanos) {
-        waitedNanos += nanos;
+    /** Lets time pass within an action. */
+    void spend(long nanos) {
+        now += nanos;
+        busyNanos += nanos;
     }
 
-    void leaveACoreIdle() {
-        hasIdleCore = true;
-    }
-
-    @Override
-    public boolean hasIdleCore() {
-        return hasIdleCore;
+    /** Says whether, from now on, other work takes all the time that is left. */
+    void neverIdle(boolean isFull) {
+        long idleNanos = idleNanos();
+        filledNanos = now - busyNanos - idleNanos;
+        idleNanosWhenFilled = isFull ? idleNanos : -1;
     }
 
     @Override
     public long cpuNanos() {
-        return busyNanos - waitedNanos;
+        return busyNanos;
     }
 
     @Override
     public long idleNanos() {
-        return now - busyNanos;
+        return idleNanosWhenFilled >= 0 ? idleNanosWhenFilled : now - busyNanos - filledNanos;
     }
 
     @Override
