@@ -1,0 +1,61 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.cluster.Wiretap;
+import org.junit.jupiter.api.Test;
+
+/** One worker grows to two. Sending a request for a piece takes the new owner 5 ms, which stands for all that the piece costs it. */
+class CopiesInIdleTimeTest extends StagedFleet {
+    private static final int KEYS = 2_000;
+    private static final long PIECE_NANOS = 5 * MILLIS;
+
+    private int pieces;
+
+    CopiesInIdleTimeTest() {
+        super(2, Sizes.transferring(0, 256, Settings.DEFAULTS));
+    }
+
+    @Test
+    void copiesWaitForAFullLoopUntilTheyAreBehindAndThenGetTheirShare() {
+        cluster.tap((machine, ports) -> ports.withNetwork(new Wiretap(ports.network(), message -> {
+            if (isRequestForAPiece(message)) {
+                pieces++;
+                machine.loop().spend(PIECE_NANOS);
+            }
+        })));
+        roundNanos = SECONDS;
+        startUnderLoad(1, 1, KEYS);
+        pass(40);
+        eventNanos = 3 * MILLIS / 2;
+        pass(3);
+
+        growByOne();
+        pass(1);
+        pieces = 0;
+        pass(5);
+        assertThat(pieces * PIECE_NANOS).as("in the first seconds").isLessThan(5 * SECONDS / 100);
+
+        pass(8);
+        pieces = 0;
+        pass(4);
+        assertThat(pieces * PIECE_NANOS).as("once behind").isBetween(4 * SECONDS / 20, 4 * SECONDS / 5);
+
+        eventNanos = 0;
+        assertEveryEventIsAnswered();
+        world.timeline().runUntil(() -> status().plan().finished(), 60 * SECONDS);
+        assertThat(status().plan().finished()).isTrue();
+    }
+
+    private static boolean isRequestForAPiece(Message message) {
+        return message instanceof Message.Call call
+                && (call.request() instanceof Request.ReadWorkingSet
+                        || call.request() instanceof Request.ReadSpan
+                        || call.request() instanceof Request.ReadRun);
+    }
+}
