@@ -1,5 +1,6 @@
 package dev.tidewater.node.drill;
 
+import dev.tidewater.adapters.kafka.KafkaDrill;
 import dev.tidewater.adapters.runtime.LowPriority;
 import dev.tidewater.adapters.transport.MutualTls;
 import dev.tidewater.api.Job;
@@ -11,6 +12,7 @@ import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.worker.OpenResources;
 import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.node.setup.LoadedJob;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The first has only the {@link StandIn}, since the worker cannot sample the input before it has joined.
  *   <li>As soon as there is a sample, a {@link CodecDrill} runs on it. If the job allows that, a drill of the job then takes
  *       the first one's place. The worker is warm when all have ended, or when the first ends and there is no sample.
+ *   <li>Beside those, a {@link KafkaDrill} runs from when the worker joins until it is warm.
  *   <li>It then samples again every minute, because traffic changes, until the worker is needed or the job's code hangs.
  * </ol>
  */
@@ -96,6 +99,19 @@ public final class WarmUp {
     /** @param samples is called on this class's thread, and may block for some seconds */
     public void sampleWith(Supplier<InputSample> samples) {
         sampler.complete(samples);
+        // Not sooner, since a worker that is given ranges as it joins has real traffic to do this.
+        Thread thread = Thread.ofPlatform().name("warm-up-kafka").daemon().unstarted(this::drillKafka);
+        thread.setContextClassLoader(WarmUp.class.getClassLoader());
+        thread.start();
+    }
+
+    private void drillKafka() {
+        LowPriority.forThisThread();
+        try {
+            var _ = KafkaDrill.run(() -> !isWarm());
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The warm-up of the Kafka client failed, so the first move may be felt more: {}", e.toString());
+        }
     }
 
     /**

@@ -5,12 +5,12 @@ import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Wiretap;
 import org.junit.jupiter.api.Test;
 
-/** One worker grows to two. Sending a request for a piece takes the new owner 5 ms, which stands for all that the piece costs it. */
+/** One worker grows to two. The old owner keeps more events than it can process, and packing a piece from memory takes it 5 ms. */
 class CopiesInIdleTimeTest extends StagedFleet {
     private static final int KEYS = 2_000;
     private static final long PIECE_NANOS = 5 * MILLIS;
@@ -24,7 +24,7 @@ class CopiesInIdleTimeTest extends StagedFleet {
     @Test
     void copiesWaitForAFullLoopUntilTheyAreBehindAndThenGetTheirShare() {
         cluster.tap((machine, ports) -> ports.withNetwork(new Wiretap(ports.network(), message -> {
-            if (isRequestForAPiece(message)) {
+            if (isPiece(message)) {
                 pieces++;
                 machine.loop().spend(PIECE_NANOS);
             }
@@ -39,12 +39,12 @@ class CopiesInIdleTimeTest extends StagedFleet {
         pass(1);
         pieces = 0;
         pass(5);
-        assertThat(pieces * PIECE_NANOS).as("in the first seconds").isLessThan(5 * SECONDS / 100);
+        assertThat(pieces * PIECE_NANOS).as("in the first seconds").isLessThan(5 * SECONDS / 20);
 
         pass(8);
         pieces = 0;
         pass(4);
-        assertThat(pieces * PIECE_NANOS).as("once behind").isBetween(4 * SECONDS / 20, 4 * SECONDS / 5);
+        assertThat(pieces * PIECE_NANOS).as("once behind").isBetween(4 * SECONDS / 10, 4 * SECONDS / 5);
 
         eventNanos = 0;
         assertEveryEventIsAnswered();
@@ -52,10 +52,9 @@ class CopiesInIdleTimeTest extends StagedFleet {
         assertThat(status().plan().finished()).isTrue();
     }
 
-    private static boolean isRequestForAPiece(Message message) {
-        return message instanceof Message.Call call
-                && (call.request() instanceof Request.ReadWorkingSet
-                        || call.request() instanceof Request.ReadSpan
-                        || call.request() instanceof Request.ReadRun);
+    private static boolean isPiece(Message message) {
+        return message instanceof Message.Reply(long _, Response answer)
+                && (answer instanceof Response.WorkingSet
+                        || answer instanceof Response.Sections);
     }
 }

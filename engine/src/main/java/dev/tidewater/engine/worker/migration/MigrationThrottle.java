@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
 import dev.tidewater.engine.port.Loop;
-import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import java.time.Duration;
@@ -55,6 +54,9 @@ public final class MigrationThrottle {
 
     /** A loop that is less busy than this has so few events that the price falls in proportion. */
     private static final double BUSY_SHARE_AT_FULL_PRICE = 0.25;
+
+    /** However large a move is, the price is low enough for a loop that is this idle to keep its pace. */
+    private static final double IDLE_SHARE_AT_PACE = 0.25;
 
     /**
      * A miss at the store takes as much processor time as the download of this much, and only the copy ends such misses. So each earns the copy
@@ -304,7 +306,10 @@ public final class MigrationThrottle {
                         span.sections().stream()
                                 .mapToInt(section -> section.length)
                                 .sum();
-                    case Response.WorkingSet keys -> PackedKey.bytesOf(keys.packedKeys());
+                    case Response.WorkingSet keys ->
+                        keys.packedKeys().stream()
+                                .mapToInt(key -> key.key().length + key.pages().length)
+                                .sum();
                     default -> 0;
                 });
     }
@@ -404,10 +409,9 @@ public final class MigrationThrottle {
         }
     }
 
-    /** However large a move is, a loop that is half idle can keep its pace. */
     private double nanosPerByte() {
         double usual = NANOS_PER_BYTE * Math.min(1, (1 - idleShare) / BUSY_SHARE_AT_FULL_PRICE);
-        return Math.max(MIN_NANOS_PER_BYTE, Math.min(usual, AMPLE_IDLE_SHARE * 1e9 / pace.wanted()));
+        return Math.max(MIN_NANOS_PER_BYTE, Math.min(usual, IDLE_SHARE_AT_PACE * 1e9 / pace.wanted()));
     }
 
     /** An asker that waited any longer would take this node for dead, and send even its misses to the store. */

@@ -220,7 +220,7 @@ class MigrationThrottleTest {
         transfer(false);
         loop.neverIdle(true);
         throttle.onSourceLeaving(100_000);
-        assertThat(megabytesPerSecondOver(4)).isBetween(20.0, 30.0);
+        assertThat(megabytesPerSecondOver(4)).isBetween(30.0, 45.0);
 
         throttle.onSourceLeaving(10_000);
         tickFor(1, LARGE_MOVE_BYTES);

@@ -89,10 +89,11 @@ public final class SimLoop implements Loop {
         return idleNanos;
     }
 
+    /** Like the clock, it shows at once what this turn has {@linkplain #spend spent}. */
     @Override
     public long cpuNanos() {
         countTime();
-        return ranNanos;
+        return ranNanos + Math.max(spentUntilNanos, countedUntilNanos) - countedUntilNanos;
     }
 
     /** Comes before each change to what keeps the engine's thread. */
