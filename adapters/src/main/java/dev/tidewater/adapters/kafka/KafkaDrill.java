@@ -92,7 +92,15 @@ public final class KafkaDrill {
     private void publish(Partition partition) {
         Binding binding = new Binding(new Position(TopicId.UNKNOWN, 0, 0), () -> 0);
         log.publish(
-                partition, 1, 0, OUTPUTS_PER_BATCH, outputs, Log.Compression.QUICK, loop.wallMillis(), binding, counted(_ -> {}));
+                partition,
+                1,
+                0,
+                OUTPUTS_PER_BATCH,
+                outputs,
+                Log.Compression.QUICK,
+                loop.wallMillis(),
+                binding,
+                counted(_ -> {}));
     }
 
     private <T> Consumer<Result<T>> counted(Consumer<T> onSuccess) {

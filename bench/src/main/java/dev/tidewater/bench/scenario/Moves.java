@@ -276,7 +276,9 @@ class Moves extends Scenario {
             int length = traffic == Case.ORDERS ? orders : 1;
             stretch = run.disturb(BesideControl.name(name, move), Kind.RESCALE, () -> order(run, from, length));
         }
-        run.note(format("%s: the slowest read by key took %d ms", stretch.name(), run.load().takeSlowestReadMillis()));
+        run.note(format(
+                "%s: the slowest read by key took %d ms",
+                stretch.name(), run.load().takeSlowestReadMillis()));
         run.load().give(new Cue.Calm());
         catchUp(run);
         run.announce(format("%s: p99 was %.0f ms in its worst second", stretch.name(), run.worstP99Millis(stretch)));

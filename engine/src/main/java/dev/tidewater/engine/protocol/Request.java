@@ -66,7 +66,7 @@ public sealed interface Request {
             @Field(2) long position,
             @Field(3) int length,
             @Field(value = 310, optional = true) boolean awaited,
- @Field(value = 1000, optional = true) boolean compressed)
+            @Field(value = 1000, optional = true) boolean compressed)
             implements OfSource {}
 
     /** Requests that only open paths, ahead of a plan. Answered with {@link Response.Ready}. */

@@ -43,10 +43,7 @@ public sealed interface Response {
 
     /** @param leavesInMillis when the sender exits, if it has been told to; only a hint */
     @Case(5)
-    record Bytes(
-            @Field(1) byte[] bytes,
-            @Field(310) Optional<Long> leavesInMillis)
-            implements Response {}
+    record Bytes(@Field(1) byte[] bytes, @Field(310) Optional<Long> leavesInMillis) implements Response {}
 
     @Case(6)
     record Ready() implements Response {}

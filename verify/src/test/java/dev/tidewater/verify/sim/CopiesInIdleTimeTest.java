@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Wiretap;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** One worker grows to two. The old owner keeps more events than it can process, and packing a piece from memory takes it 5 ms. */
@@ -15,6 +17,7 @@ class CopiesInIdleTimeTest extends StagedFleet {
     private static final int KEYS = 2_000;
     private static final long PIECE_NANOS = 5 * MILLIS;
 
+    private List<Machine> oldOwners = List.of();
     private int pieces;
 
     CopiesInIdleTimeTest() {
@@ -24,13 +27,14 @@ class CopiesInIdleTimeTest extends StagedFleet {
     @Test
     void copiesWaitForAFullLoopUntilTheyAreBehindAndThenGetTheirShare() {
         cluster.tap((machine, ports) -> ports.withNetwork(new Wiretap(ports.network(), message -> {
-            if (isPiece(message)) {
+            if (oldOwners.contains(machine) && isPiece(message)) {
                 pieces++;
                 machine.loop().spend(PIECE_NANOS);
             }
         })));
         roundNanos = SECONDS;
         startUnderLoad(1, 1, KEYS);
+        oldOwners = activeWorkers();
         pass(40);
         eventNanos = 3 * MILLIS / 2;
         pass(3);
@@ -54,7 +58,6 @@ class CopiesInIdleTimeTest extends StagedFleet {
 
     private static boolean isPiece(Message message) {
         return message instanceof Message.Reply(long _, Response answer)
-                && (answer instanceof Response.WorkingSet
-                        || answer instanceof Response.Sections);
+                && (answer instanceof Response.WorkingSet || answer instanceof Response.Sections);
     }
 }

@@ -82,9 +82,9 @@ public final class MigrationSource {
                         new Response.Declined("no copy of " + read.layer().run().name()));
             case Request.ReadRun read ->
                 throttle.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> {
- readRun(read, reply);
- return false;
- });
+                    readRun(read, reply);
+                    return false;
+                });
         }
     }
 
@@ -93,7 +93,8 @@ public final class MigrationSource {
             CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Optional<Response>> nextSlice) {
         MigrationThrottle throttle = context.throttle();
         throttle.answer(rank, MigrationThrottle.UNKNOWN_BYTES, () -> {
-            Optional<Response> piece = closedEpochs.apply(epoch).map(nextSlice).orElseGet(() -> Optional.of(noCopyOf(epoch)));
+            Optional<Response> piece =
+                    closedEpochs.apply(epoch).map(nextSlice).orElseGet(() -> Optional.of(noCopyOf(epoch)));
             piece.ifPresent(reply.andThen(given -> throttle.chargeFor(rank, given)));
             return piece.isEmpty();
         });
@@ -104,9 +105,7 @@ public final class MigrationSource {
     }
 
     private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {
-        closedEpochs
-                .apply(epoch)
-                .ifPresentOrElse(action, () -> reply.accept(noCopyOf(epoch)));
+        closedEpochs.apply(epoch).ifPresentOrElse(action, () -> reply.accept(noCopyOf(epoch)));
     }
 
     private void fetch(StateBackend backend, List<Request.Touch> touches, Consumer<Response> reply) {
@@ -186,7 +185,8 @@ public final class MigrationSource {
                             keys);
             return position >= 0 && bytesLeft > 0
                     ? Optional.empty()
-                    : Optional.of(new Response.WorkingSet(keys, position, state.workingSet().lacksKeys()));
+                    : Optional.of(new Response.WorkingSet(
+                            keys, position, state.workingSet().lacksKeys()));
         }
     }
 

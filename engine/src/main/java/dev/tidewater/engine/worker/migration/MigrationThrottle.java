@@ -203,7 +203,8 @@ public final class MigrationThrottle {
         }
         flights.values().removeIf(flight -> loop.nanos() - flight.sinceNanos() > MAX_FLIGHT_NANOS);
         double spareShare = Math.max(0, idleShare - RESERVED_IDLE_SHARE) / (1 - RESERVED_IDLE_SHARE);
-        prefetchTurns = Math.round(spareShare * MAX_PREFETCHES_PER_SECOND * settings.tickInterval().toNanos() / 1e9);
+        prefetchTurns = Math.round(
+                spareShare * MAX_PREFETCHES_PER_SECOND * settings.tickInterval().toNanos() / 1e9);
         rankAgain();
         finishOverdueWork();
         scheduleTurn(0);
@@ -262,9 +263,7 @@ public final class MigrationThrottle {
 
     /** Whether all that is left would cost less than these misses at the store, of which each takes two reads or more. */
     boolean isCheaperToCopy(int misses) {
-        return !hasFixedRate()
-                && bytesLeft > 0
-                && bytesLeft <= 2 * BYTES_PER_STORE_READ * misses;
+        return !hasFixedRate() && bytesLeft > 0 && bytesLeft <= 2 * BYTES_PER_STORE_READ * misses;
     }
 
     boolean isUnpaced(CopyRank rank) {

@@ -62,7 +62,7 @@ public final class ProgressChecker {
         await(goal, () -> {
             if (status.get().map(Headway.Sample::of).map(headway::advancesWith).orElse(false)
                     || isWaitingOutRequests()
- || isWaitingOutProbation()) {
+                    || isWaitingOutProbation()) {
                 movedNanos[0] = timeline.now();
             }
             Optional<String> left = obstacle.get();
