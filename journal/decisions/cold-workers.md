@@ -74,3 +74,18 @@ What lost, in single runs. Each is a JVM option or one command, so there is no c
   second's p99 was 550 ms, against 818 with neither and 101 with the drill. It is 43 MB, to be made for each job and JDK.
 - *The compiler at idle priority* (`chrt --idle`) gave 1,830 ms. Kafka's thread used three times its usual CPU, which
   suggests that it was spinning on a lock that the compiler held. The compiler stays at a niceness of 6.
+
+## The Kafka adapter
+The drill's log is in memory. A spare also commits and samples input on the real one, but only 40 times a second, and it never publishes. In the grow of a job with four stages and 48 partitions,
+48 of the 128 methods that the new owner optimized in its first 1.5 s were the adapter's, and it loaded 135 classes, most of them for its first results.
+
+| option | |
+| --- | --- |
+| Run the whole drill on the real adapter | It needs a broker that answers a dozen kinds of request truly. Not built |
+| Use the real brokers harder | A spare may write to no output. Not built |
+| An AOT cache, compiled eagerly | Not tried again. It fits one build and JDK, its flag is experimental, and the benchmark's network agent rewrites classes, which such a cache does not allow |
+| **`KafkaDrill`: the real adapter against a broker on loopback that keeps nothing** | Chosen. It costs a spare some seconds of processor time. It has no TLS and no login, so that code is not warmed |
+
+With it the new owner loaded 52 classes in those 1.5 s. That grow added 180 ms, against 509 with the same profiler, and 276 without one. These are single runs, and the first also has [the budget for copies](copies-in-idle-time.md).
+
+**Not built: a drill for the old owner's side** in a worker that was given ranges as it started. Each such worker compiled about 70 methods in the first second of its first move.
