@@ -55,7 +55,7 @@ All runs had every answer right. The host's other 24 cores were full, mostly wit
 | before | 43 | 238 | 78 | 40, 39 |
 | the budget, slices and plain files | 71 | 155 | 25 | 44, 31 |
 
-After the grow's first second, the worst second fell from 290 ms to 87. We did not measure the three parts apart. The threads that send files fell from about 215 ms/s to 45.
+After the grow's first second, the worst second fell from 290 ms to 87. We did not measure the three parts apart.
 That grow missed its deadline of 43 s, so the price now lets a loop that is a quarter idle keep the pace, where it was a half.
 
 FINAL
