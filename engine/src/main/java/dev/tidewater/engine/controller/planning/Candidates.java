@@ -3,11 +3,12 @@ package dev.tidewater.engine.controller.planning;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
-import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.WorkerInfo;
 import dev.tidewater.engine.protocol.problem.Problem;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,11 +35,32 @@ final class Candidates {
     private final ControlState state;
     private final HeartbeatTracker heartbeats;
     private final FrozenCopies copies;
+    private final ReportWatch stopping;
+    private final ReportWatch withWrongStore;
+    private final ReportWatch withStoreBacklog;
+    private final Memo<Map<Role, List<Term>>> byRole;
+    private final Memo<List<Term>> active;
+    private final Memo<List<WorkerInfo>> failed;
+    private final Memo<Boolean> hasOrphans;
 
     Candidates(ControlState state, HeartbeatTracker heartbeats) {
         this.state = state;
         this.heartbeats = heartbeats;
         this.copies = new FrozenCopies(state, heartbeats);
+        this.stopping = heartbeats.watch(report -> report.stance() == Readiness.STOPPING);
+        this.withWrongStore = heartbeats.watch(report -> report.store().wrong());
+        this.withStoreBacklog = heartbeats.watch(
+                report -> HeartbeatTracker.showsStoreBacklog(report) && !report.isStoreBacklogEndless());
+        this.byRole = heartbeats.whileRosterStands(() -> state.members().stream()
+                .collect(Collectors.groupingBy(Member::role, Collectors.mapping(Member::term, Collectors.toList()))));
+        this.active = heartbeats.whileRosterStands(
+                () -> termsOf(Role.ACTIVE).filter(heartbeats::isAlive).toList());
+        this.failed = heartbeats.whileRosterStands(() -> termsOf(Role.ACTIVE)
+                .filter(term -> !heartbeats.isAlive(term))
+                .map(this::infoOf)
+                .toList());
+        this.hasOrphans = heartbeats.whileRosterStands(() -> state.epochStates().stream()
+                .anyMatch(epochState -> epochState.isCurrent() && !heartbeats.canKeepRanges(epochState.owner())));
     }
 
     /** Those that have state come first, among the workers that stay and among those that are called back from leaving. */
@@ -55,12 +78,8 @@ final class Candidates {
 
     /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. It cannot for a backlog that only a move would end. */
     boolean hasStoreBacklog() {
-        return active().stream()
-                .anyMatch(term -> heartbeats.hasStoreBacklog(term)
-                        && heartbeats
-                                .reportOf(term)
-                                .filter(Report::isStoreBacklogEndless)
-                                .isEmpty());
+        return withStoreBacklog.terms().stream()
+                .anyMatch(term -> heartbeats.isAlive(term) && state.member(term).role() == Role.ACTIVE);
     }
 
     /**
@@ -99,12 +118,12 @@ final class Candidates {
 
     /** See {@link Locations#choose}. */
     List<Term> choose(List<List<Term>> tiers, int wanted) {
-        List<WorkerInfo> failed = withRole(Role.ACTIVE)
-                .filter(member -> !heartbeats.isAlive(member.term()))
-                .map(member -> member.admission().info())
-                .toList();
-        return Locations.choose(
-                tiers, wanted, term -> state.member(term).admission().info(), failed);
+
+        return Locations.choose(tiers, wanted, this::infoOf, failed.get());
+    }
+
+    private WorkerInfo infoOf(Term term) {
+        return state.member(term).admission().info();
     }
 
     /** Those of a role other than active that could be given ranges. One that is not fit is among them only if nobody is. */
@@ -156,10 +175,7 @@ final class Candidates {
     }
 
     List<Term> active() {
-        return withRole(Role.ACTIVE)
-                .map(Member::term)
-                .filter(heartbeats::isAlive)
-                .toList();
+        return active.get();
     }
 
     /**
@@ -167,6 +183,9 @@ final class Candidates {
      * ranges rather than give it more, unless none is better off.
      */
     List<Term> staying() {
+        if (stopping.terms().isEmpty() && withWrongStore.terms().isEmpty() && !heartbeats.isAnyBeingReplaced()) {
+            return active();
+        }
         List<Term> willing = active().stream()
                 .filter(term -> heartbeats.stanceOf(term) != Readiness.STOPPING)
                 .toList();
@@ -206,10 +225,7 @@ final class Candidates {
 
     /** In any role. */
     Set<Term> stopping() {
-        return state.members().stream()
-                .map(Member::term)
-                .filter(term -> heartbeats.stanceOf(term) == Readiness.STOPPING && heartbeats.isAlive(term))
-                .collect(Collectors.toSet());
+        return stopping.terms().stream().filter(heartbeats::isAlive).collect(Collectors.toSet());
     }
 
     /** Whether every term that is not being fenced has reported to this leader. */
@@ -233,8 +249,7 @@ final class Candidates {
     }
 
     boolean hasOrphans() {
-        return state.epochStates().stream()
-                .anyMatch(epochState -> epochState.isCurrent() && !heartbeats.canKeepRanges(epochState.owner()));
+        return hasOrphans.get();
     }
 
     int wanted() {
@@ -251,6 +266,11 @@ final class Candidates {
     }
 
     private Stream<Member> withRole(Role role) {
-        return state.members().stream().filter(member -> member.role() == role);
+        return termsOf(role).map(state::member);
+    }
+
+    /** Alive or not, oldest first. */
+    Stream<Term> termsOf(Role role) {
+        return byRole.get().getOrDefault(role, List.of()).stream();
     }
 }
