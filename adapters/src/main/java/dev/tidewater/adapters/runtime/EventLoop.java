@@ -74,6 +74,11 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     }
 
     @Override
+    public boolean hasIdleCore() {
+        return processor.hasIdleCore();
+    }
+
+    @Override
     public ProcessorTime processorTime() {
         return processor.read();
     }

@@ -73,6 +73,11 @@ public final class Lifetime {
         }
 
         @Override
+        public boolean hasIdleCore() {
+            return outer.loop().hasIdleCore();
+        }
+
+        @Override
         public ProcessorTime processorTime() {
             return outer.loop().processorTime();
         }

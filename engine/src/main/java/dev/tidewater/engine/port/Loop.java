@@ -25,6 +25,11 @@ public interface Loop {
         return nanos() - idleNanos();
     }
 
+    /** Whether the process has lately left a good part of a core unused. Only the loop's own thread may ask. */
+    default boolean hasIdleCore() {
+        return false;
+    }
+
     /** Must be called on the engine's thread. */
     default ProcessorTime processorTime() {
         return ProcessorTime.UNKNOWN;

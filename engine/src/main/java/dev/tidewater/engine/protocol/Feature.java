@@ -135,6 +135,9 @@ public enum Feature {
     /** An earlier owner compresses the state that it sends. */
     COMPRESSED_STATE(1),
 
+    /** An earlier owner says when its own events are late, so that its files are taken from the store. */
+    BUSY_SOURCES(1),
+
     /** A window's cell says whether the timer of its next early result is set. An older build would misread its revision. */
     NOTED_EARLY_TIMERS(2),
 

@@ -58,15 +58,13 @@ public sealed interface Request {
      * A piece of a run's file. Answered with {@link Response.Bytes}.
      *
      * @param awaited whether the asker's events are late for want of it; only a hint
-     * @param compressed whether the asker's link is so narrow that compressing the piece pays; only a hint
      */
     @Case(4)
     record ReadRun(
             @Field(1) SstView layer,
             @Field(2) long position,
             @Field(3) int length,
-            @Field(value = 310, optional = true) boolean awaited,
-            @Field(value = 1000, optional = true) boolean compressed)
+            @Field(value = 310, optional = true) boolean awaited)
             implements OfSource {}
 
     /** Requests that only open paths, ahead of a plan. Answered with {@link Response.Ready}. */

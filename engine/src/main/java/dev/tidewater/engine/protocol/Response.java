@@ -41,9 +41,16 @@ public sealed interface Response {
             @Field(value = 310, optional = true) boolean lacksKeys)
             implements Response {}
 
-    /** @param leavesInMillis when the sender exits, if it has been told to; only a hint */
+    /**
+     * @param leavesInMillis when the sender exits, if it has been told to; only a hint
+     * @param isBusy whether the sender's own events are short of time, so that the store had better give the next pieces; only a hint
+     */
     @Case(5)
-    record Bytes(@Field(1) byte[] bytes, @Field(310) Optional<Long> leavesInMillis) implements Response {}
+    record Bytes(
+            @Field(1) byte[] bytes,
+            @Field(310) Optional<Long> leavesInMillis,
+            @Field(value = 640, optional = true) boolean isBusy)
+            implements Response {}
 
     @Case(6)
     record Ready() implements Response {}

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -70,7 +69,6 @@ public final class RpcEndpoint implements Network.Listener {
     /** Null while some node may not read compressed state. */
     private @Nullable Tasks compressing;
 
-    private BooleanSupplier isLinkNarrow = () -> false;
     private volatile Optional<JobId> job = Optional.empty();
     private long nextWarningNanos = Long.MIN_VALUE;
     private volatile @Nullable Consumer<Message> eavesdropper;
@@ -106,11 +104,6 @@ public final class RpcEndpoint implements Network.Listener {
      */
     public void compressState(Optional<Tasks> tasks) {
         compressing = tasks.orElse(null);
-    }
-
-    /** Files go as they lie, unless this says otherwise or their asker does. */
-    public void compressFilesWhile(BooleanSupplier linkIsNarrow) {
-        isLinkNarrow = linkIsNarrow;
     }
 
     /** For when the loop is stuck: from now on, urgent messages are also shown to this as they arrive, on any thread. */
@@ -266,10 +259,7 @@ public final class RpcEndpoint implements Network.Listener {
             case Response.Value(ReadAnswer answer) when answer.bytes() > ReadAnswer.SMALL_BYTES -> Lane.BULK;
             default -> Lane.URGENT;
         };
-        boolean compresses = compressing != null
-                && (call.request() instanceof Request.ReadRun read
-                        ? read.compressed() || isLinkNarrow.getAsBoolean()
-                        : call.request() instanceof Request.OfSource);
+        boolean compresses = call.request() instanceof Request.OfSource && compressing != null;
         perform(
                 kindOfTask(call.request(), response),
                 () -> replies.encode(call.id(), response, compresses),

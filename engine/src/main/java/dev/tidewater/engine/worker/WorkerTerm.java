@@ -136,7 +136,6 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         JobTopology layout = first.layout();
         this.termContext = TermContext.open(ports, settings, layout, first.admission(), exchange);
         this.migration = MigrationContext.open(termContext, topics);
-        exchange.compressFilesWhile(migration.throttle()::isLinkNarrow);
         this.link = new ControllerLink(termContext, worker.controllers(), this::reports);
         CommitDraft draft = new CommitDraft(job, layout, first.admission().producerId(), termContext.features());
         LatencyLog latencyLog = new LatencyLog(termContext, migration.throttle()::recentBytesPerSecond);

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
@@ -30,9 +31,6 @@ public final class MigrationSource {
 
     /** An answer takes no more pages once it has this much. The new owner asks again for those that it left out. */
     private static final int MAX_ANSWER_BYTES = 4 << 20;
-
-    /** Packing or taking in so much of a working set takes about half a millisecond. */
-    static final int WORKING_SET_BYTES_PER_SLICE = 32 << 10;
 
     private static final int LARGEST_PIECE_BYTES = 16 << 20;
 
@@ -69,43 +67,35 @@ public final class MigrationSource {
                                 fetch.touches(),
                                 state.openFetches().add(reply)));
             case Request.ReadSpan read ->
-                givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> Optional.of(sections(state, read)));
+                givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> sections(state, read));
             case Request.ReadWorkingSet read ->
                 givePiece(
                         partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
                         read.epoch(),
                         reply,
-                        new WorkingSetPiece(read)::packMore);
+                        state -> workingSet(state, read));
             case Request.ReadRun read
             when !canGive(read) ->
                 reply.accept(
                         new Response.Declined("no copy of " + read.layer().run().name()));
             case Request.ReadRun read ->
-                throttle.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> {
-                    readRun(read, reply);
-                    return false;
-                });
+                throttle.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> readRun(read, reply));
         }
     }
 
-    /** @param nextSlice gives the piece once it is whole */
-    private void givePiece(
-            CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Optional<Response>> nextSlice) {
+    private void givePiece(CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
         MigrationThrottle throttle = context.throttle();
-        throttle.answer(rank, MigrationThrottle.UNKNOWN_BYTES, () -> {
-            Optional<Response> piece =
-                    closedEpochs.apply(epoch).map(nextSlice).orElseGet(() -> Optional.of(noCopyOf(epoch)));
-            piece.ifPresent(reply.andThen(given -> throttle.chargeFor(rank, given)));
-            return piece.isEmpty();
-        });
-    }
-
-    private static Response noCopyOf(Epoch epoch) {
-        return new Response.Declined("no frozen copy of " + epoch);
+        Consumer<Response> charged = reply.andThen(given -> throttle.chargeFor(rank, given));
+        throttle.answer(
+                rank,
+                MigrationThrottle.UNKNOWN_BYTES,
+                () -> with(epoch, reply, state -> charged.accept(piece.apply(state))));
     }
 
     private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {
-        closedEpochs.apply(epoch).ifPresentOrElse(action, () -> reply.accept(noCopyOf(epoch)));
+        closedEpochs
+                .apply(epoch)
+                .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
     }
 
     private void fetch(StateBackend backend, List<Request.Touch> touches, Consumer<Response> reply) {
@@ -117,7 +107,9 @@ public final class MigrationSource {
                 bytes[0] += pages.pages().length;
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
-                    reply.accept(new Response.Pages(List.copyOf(answers.values())));
+                    Response.Pages all = new Response.Pages(List.copyOf(answers.values()));
+                    context.throttle().onMissesAnswered(all);
+                    reply.accept(all);
                 }
             });
         }
@@ -161,33 +153,17 @@ public final class MigrationSource {
         return new Response.Sections(sections, Long.MAX_VALUE);
     }
 
-    private final class WorkingSetPiece {
-        private final Request.ReadWorkingSet read;
-        private final List<PackedKey> keys = new ArrayList<>();
-        private int position;
-        private int bytesLeft = context.term().settings().transferChunkBytes();
-
-        WorkingSetPiece(Request.ReadWorkingSet read) {
-            this.read = read;
-            this.position = Math.max(0, read.position());
-        }
-
-        Optional<Response> packMore(RangeState state) {
-            int bytes = Math.min(bytesLeft, WORKING_SET_BYTES_PER_SLICE);
-            bytesLeft -= bytes;
-            position = state.backend()
-                    .exportWorkingSet(
-                            read.slice(),
-                            position,
-                            bytes,
-                            hash -> state.ancestry().isStillAsInAny(read.held(), hash) ? 0 : WORKING_SET_BYTES_PER_KEY,
-                            partOf(read),
-                            keys);
-            return position >= 0 && bytesLeft > 0
-                    ? Optional.empty()
-                    : Optional.of(new Response.WorkingSet(
-                            keys, position, state.workingSet().lacksKeys()));
-        }
+    private Response workingSet(RangeState state, Request.ReadWorkingSet read) {
+        List<PackedKey> keys = new ArrayList<>();
+        int next = state.backend()
+                .exportWorkingSet(
+                        read.slice(),
+                        Math.max(0, read.position()),
+                        context.term().settings().transferChunkBytes(),
+                        hash -> state.ancestry().isStillAsInAny(read.held(), hash) ? 0 : WORKING_SET_BYTES_PER_KEY,
+                        partOf(read),
+                        keys);
+        return new Response.WorkingSet(keys, next, state.workingSet().lacksKeys());
     }
 
     private static WorkingSetPart partOf(Request.ReadWorkingSet read) {
@@ -203,6 +179,11 @@ public final class MigrationSource {
                 && context.term().localFiles().files().isLocal(read.layer());
     }
 
+    private boolean isBusy() {
+        return context.term().features().has(Feature.BUSY_SOURCES)
+                && context.throttle().isBusy();
+    }
+
     private void readRun(Request.ReadRun read, Consumer<Response> reply) {
         Ports ports = context.term().ports();
         ports.tasks()
@@ -213,7 +194,7 @@ public final class MigrationSource {
                                 switch (result) {
                                     case Result.Ok<byte[]>(byte[] bytes) ->
                                         new Response.Bytes(
-                                                bytes, context.throttle().leavesInMillis());
+                                                bytes, context.throttle().leavesInMillis(), isBusy());
                                     case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
                                 }));
     }

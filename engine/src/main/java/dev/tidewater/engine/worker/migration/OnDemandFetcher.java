@@ -134,7 +134,7 @@ final class OnDemandFetcher {
                 source.epoch(), misses.stream().map(miss -> miss.touch).toList());
         sources.askUrgently(source, request, Response.Pages.class, answer -> {
             if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
-                onAnswered(batch, answer.get(), loop.nanos() - sentNanos);
+                onAnswered(source, batch, answer.get(), loop.nanos() - sentNanos);
             } else {
                 context.term().ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
                 sources.avoid(source);
@@ -145,9 +145,15 @@ final class OnDemandFetcher {
         });
     }
 
-    private void onAnswered(Batch batch, Response.Pages answer, long tookNanos) {
+    private void onAnswered(Source source, Batch batch, Response.Pages answer, long tookNanos) {
         hedges.onAnsweredAfter(tookNanos);
         window.onAnswered(batch.expectedBytes, tookNanos);
+        long waitedNanos = loop.nanos() - batch.misses.getLast().sinceNanos;
+        boolean wasQueued = window.showsAQueue(waitedNanos);
+        MigrationThrottle throttle = context.throttle();
+        throttle.relief().onFetched(source.address(), wasQueued);
+        boolean sendsFiles = !(throttle.maySpareSources() && throttle.relief().isSpared(source.address()));
+        throttle.onFetched(answer, wasQueued && sendsFiles);
         for (int i = 0; i < batch.misses.size(); i++) {
             take(batch.misses.get(i), answer.packedKeys().get(i));
         }

@@ -14,7 +14,6 @@ import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -180,30 +179,11 @@ final class WorkingSetCopy {
                 Response.WorkingSet.class,
                 () -> !stopped,
                 this::onSourceDone,
-                answer -> answer.ifPresentOrElse(piece -> absorb(rank, source, piece), this::onFailure));
+                answer -> answer.ifPresentOrElse(piece -> onPiece(source, piece), this::onFailure));
     }
 
-    /** A piece that is left half taken counts as not asked for. */
-    private void absorb(CopyRank rank, Source source, Response.WorkingSet piece) {
-        Iterator<PackedKey> keys = piece.packedKeys().iterator();
-        context.throttle().absorb(rank, () -> {
-            if (stopped) {
-                onSourceDone();
-                return false;
-            }
-            for (int bytes = 0; keys.hasNext() && bytes < MigrationSource.WORKING_SET_BYTES_PER_SLICE; ) {
-                PackedKey key = keys.next();
-                bytes += key.key().length + key.pages().length;
-                take(source, key);
-            }
-            if (!keys.hasNext()) {
-                onPieceTaken(source, piece);
-            }
-            return keys.hasNext();
-        });
-    }
-
-    private void onPieceTaken(Source source, Response.WorkingSet piece) {
+    private void onPiece(Source source, Response.WorkingSet piece) {
+        piece.packedKeys().forEach(key -> take(source, key));
         positions.put(new PassOf(source.epoch(), pass), piece.nextPosition() >= 0 ? piece.nextPosition() : END);
         if (pass == Pass.BRIEFS && piece.lacksKeys()) {
             askThoseBefore(source);

@@ -8,16 +8,16 @@ public final class ManualLoop implements Loop {
     private final TreeMap<Long, Runnable> due = new TreeMap<>();
     private long now;
     private long busyNanos;
-    private long idleNanosWhenFilled = -1;
-    private long filledNanos;
+    private long waitedNanos;
+    private boolean hasIdleCore;
 
     /** Returns whether there was anything to run. */
     boolean runNext() {
         if (due.isEmpty()) {
             return false;
         }
-        now = Math.max(now, due.firstKey());
-        due.pollFirstEntry().getValue().run();
+        now = due.firstKey();
+        due.remove(now).run();
         return true;
     }
 
@@ -26,7 +26,7 @@ public final class ManualLoop implements Loop {
         while (!due.isEmpty() && due.firstKey() < end) {
             runNext();
         }
-        now = Math.max(now, end);
+        now = end;
     }
 
     @Override
@@ -47,27 +47,28 @@ public final class ManualLoop implements Loop {
         busyNanos += nanos;
     }
 
-    /** Lets time pass within an action. */
-    void spend(long nanos) {
-        now += nanos;
-        busyNanos += nanos;
+    /** Says that for part of its busy time the loop did not run. */
+    void waitedForACore(long nanos) {
+        waitedNanos += nanos;
     }
 
-    /** Says whether, from now on, other work takes all the time that is left. */
-    void neverIdle(boolean isFull) {
-        long idleNanos = idleNanos();
-        filledNanos = now - busyNanos - idleNanos;
-        idleNanosWhenFilled = isFull ? idleNanos : -1;
+    void leaveACoreIdle() {
+        hasIdleCore = true;
+    }
+
+    @Override
+    public boolean hasIdleCore() {
+        return hasIdleCore;
     }
 
     @Override
     public long cpuNanos() {
-        return busyNanos;
+        return busyNanos - waitedNanos;
     }
 
     @Override
     public long idleNanos() {
-        return idleNanosWhenFilled >= 0 ? idleNanosWhenFilled : now - busyNanos - filledNanos;
+        return now - busyNanos;
     }
 
     @Override

@@ -1,9 +1,14 @@
 package dev.tidewater.engine.worker.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.cell.PackedKey;
+import java.util.List;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,11 +20,14 @@ class MigrationThrottleTest {
     private static final int PIECE_BYTES = Settings.DEFAULTS.transferChunkBytes();
     private static final int SECONDS = 30;
     private static final long LARGE_MOVE_BYTES = 6L << 30;
+    private static final Response.Pages ANSWER =
+            new Response.Pages(List.of(new PackedKey(new byte[1], new byte[256 << 10])));
 
     private final ManualLoop loop = new ManualLoop();
     private final Random random = new Random(1);
     private final MigrationThrottle throttle = new MigrationThrottle(loop, Settings.DEFAULTS);
     private CopyRank rank = CopyRank.ofFiles(false, 0);
+    private boolean overloaded = true;
     private long linkFreeAt;
     private long longestQueue;
     private long movedBytes;
@@ -39,26 +47,18 @@ class MigrationThrottleTest {
         assertThat(longestQueue / MILLI).isLessThan(60);
     }
 
+    /** Events take 30% of the loop, and 100 MB/s would take the rest. Nothing queues, so only the idle time shows that. */
     @Test
-    void slicesTakeHalfOfTheTimeThatEventsLeave() {
-        absorbSlicesOfAMillisecond();
-        tickFor(2, LARGE_MOVE_BYTES);
+    void leavesTheLoopAReserveThoughNothingQueues() {
+        commit();
+        tick(0);
+        work(0.3, 0.7 / 100e6, 0);
+        for (int piece = 0; piece < 64; piece++) {
+            pull(1000, 1);
+        }
+        loop.runFor(SECONDS * 1000 * MILLI);
 
-        assertThat(movedBytes).isBetween(950L, 1050L);
-    }
-
-    @Test
-    void onAFullLoopSlicesGetNothingUntilTheMoveIsBehindAndThenAFixedShare() {
-        throttle.tick(LARGE_MOVE_BYTES, 0);
-        loop.neverIdle(true);
-        absorbSlicesOfAMillisecond();
-        tickFor(2, LARGE_MOVE_BYTES);
-        assertThat(movedBytes).isLessThan(5);
-
-        tickFor(12, LARGE_MOVE_BYTES);
-        long before = movedBytes;
-        tickFor(2, LARGE_MOVE_BYTES);
-        assertThat(movedBytes - before).isBetween(280L, 320L);
+        assertThat(movedBytes / 1e6 / SECONDS).isBetween(20.0, 50.0);
     }
 
     @Test
@@ -73,13 +73,13 @@ class MigrationThrottleTest {
             throttle.tick(1L << 32, 0);
         }
 
-        assertThat(movedBytes / 1e6 / 2).isBetween(140.0, 240.0);
+        assertThat(movedBytes / 1e6 / 2).isBetween(170.0, 220.0);
     }
 
     @Test
-    void aBusyLoopStillEndsTheMoveByItsDeadline() {
+    void aLoopThatHasNoReserveStillEndsTheMoveByItsDeadline() {
         long moveBytes = 4L << 30;
-        work(0.8, 0, 0);
+        work(0.9, 0, 0);
         for (int piece = 0; piece < 64; piece++) {
             pull(1000, 1);
         }
@@ -110,7 +110,7 @@ class MigrationThrottleTest {
         for (int piece = 0; piece < 8; piece++) {
             answerAgainAndAgain(CopyRank.SPANS, () -> {});
         }
-        throttle.answer(rank, PIECE_BYTES, this::countOnePiece);
+        throttle.answer(rank, PIECE_BYTES, () -> movedBytes++);
         tickFor(4, 1 << 30);
         assertThat(movedBytes).isOne();
         assertThat(loop.nanos())
@@ -136,12 +136,13 @@ class MigrationThrottleTest {
     }
 
     @Test
-    void onAFullLoopPrefetchesStop() {
-        loop.neverIdle(true);
-        tickFor(1, 0);
+    void onAFullCorePrefetchesStopButBriefsAreNotSlowed() {
+        overload(0.3);
+        answerAgainAndAgain(CopyRank.WORKING_SET, () -> movedBytes += PIECE_BYTES);
+        assertThat(megabytesPerSecondOver(5)).isGreaterThan(13);
         assertThat(throttle.takePrefetchTurn()).isFalse();
 
-        loop.neverIdle(false);
+        overloaded = false;
         tickFor(1, 0);
         assertThat(throttle.takePrefetchTurn()).isTrue();
     }
@@ -162,47 +163,110 @@ class MigrationThrottleTest {
         for (int piece = 0; piece < 64; piece++) {
             throttle.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> {});
         }
-        throttle.answer(rank, PIECE_BYTES, this::countOnePiece);
+        throttle.answer(rank, PIECE_BYTES, () -> movedBytes++);
         loop.runFor(1000 * MILLI);
         assertThat(movedBytes).isOne();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aCopyThatIsAheadOfItsPaceStopsForAFullLoopAndResumesAfterwards(boolean isSource) {
+    void theCopyYieldsToLateEventsOnAFullCoreWhateverItsDeadlineAndResumesAfterwards(boolean isSource) {
         transfer(isSource);
-        tickFor(5, LARGE_MOVE_BYTES);
+        tickFor(100, LARGE_MOVE_BYTES);
 
-        loop.neverIdle(true);
+        overload(0.3);
         tickFor(1, LARGE_MOVE_BYTES);
-        assertThat(megabytesPerSecondOver(2)).isLessThan(0.5);
+        assertThat(megabytesPerSecondOver(100)).isBetween(3.0, 5.0);
 
-        loop.neverIdle(false);
+        overloaded = false;
+        tickFor(1, LARGE_MOVE_BYTES);
         assertThat(megabytesPerSecondOver(1)).isGreaterThan(40);
     }
 
+    /** The loop has time to spare, since it is the source or the network that is full. */
     @Test
-    void aSmallMoveUnderABacklogLandsLongBeforeItsDeadline() {
-        long moveBytes = 330 << 20;
+    void theCopyYieldsToFetchesThatQueueThoughEventsWaitForIt() {
+        rank = CopyRank.ofFiles(true, 0);
         transfer(false);
-        loop.neverIdle(true);
-        while (movedBytes < moveBytes) {
-            throttle.tick(moveBytes - movedBytes, 0);
-            loop.runFor(50 * MILLI);
-            assertThat(loop.nanos() / 1e9).isLessThan(45);
-        }
+        fetchInAQueue(() -> 9000 * MILLI - loop.nanos() / 4);
+        tickFor(1, LARGE_MOVE_BYTES);
+
+        assertThat(megabytesPerSecondOver(30)).isBetween(3.0, 5.0);
     }
 
     @Test
-    void aMoveOfFiftyGigabytesKeepsItsPaceOnALoopThatIsHalfIdle() {
-        long moveBytes = 33L << 30;
-        work(0.5, 0, 0);
+    void theCopyStopsYieldingForAWhileIfEventsFallBehindAllTheSame() {
+        rank = CopyRank.ofFiles(true, 0);
         transfer(false);
-        while (movedBytes < moveBytes) {
-            throttle.tick(moveBytes - movedBytes, 0);
-            loop.runFor(50 * MILLI);
-            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos());
-        }
+        fetchInAQueue(() -> 100 * MILLI + loop.nanos() / 4);
+        tickFor(11, LARGE_MOVE_BYTES);
+        assertThat(megabytesPerSecondOver(8)).isGreaterThan(25);
+
+        tickFor(3, LARGE_MOVE_BYTES);
+        assertThat(megabytesPerSecondOver(7)).isLessThan(5);
+    }
+
+    @Test
+    void pastItsDeadlineACopyThatWouldEndMissesKeepsAnEvenPaceUntilEventsAreFarBehind() {
+        long[] ageNanos = {1000 * MILLI};
+        transfer(false);
+        fetchInAQueue(() -> onAndOff(ageNanos[0]));
+        assertThat(megabytesPerSecondOver(150)).isLessThan(5);
+
+        assertThat(megabytesPerSecondOver(20)).isCloseTo(LARGE_MOVE_BYTES / 150e6, withinPercentage(15));
+
+        ageNanos[0] = 3000 * MILLI;
+        assertThat(megabytesPerSecondOver(20)).isLessThan(LARGE_MOVE_BYTES / 150e6 / 3);
+    }
+
+    @Test
+    void aCopyEndsOnTimeThoughEventsAreOftenALittleLate() {
+        transfer(false);
+        fetchInAQueue(() -> onAndOff(100 * MILLI));
+        tickFor(20, LARGE_MOVE_BYTES);
+        assertThat(movedBytes / 20e6).as("MB/s while it can still catch up").isLessThan(5);
+
+        assertThat(moveUntil(LARGE_MOVE_BYTES) / 1e9).isLessThan(155);
+    }
+
+    @Test
+    void aCopyThatWouldEndLateStillYieldsToEventsThatAreBehind() {
+        transfer(false);
+        fetchInAQueue(() -> onAndOff(200 * MILLI));
+
+        assertThat(moveUntil(LARGE_MOVE_BYTES / 6) / 1e9)
+                .as("at a third of its pace")
+                .isGreaterThan(75);
+    }
+
+    @Test
+    void anOverloadedSourceGivesTheCopyAsMuchAsMissesTakeForHalfOfTheTime() {
+        transfer(true);
+        overload(0.3);
+        serveMisses();
+
+        assertThat(megabytesPerSecondOver(40)).isBetween(12.0, 18.0);
+    }
+
+    /** The collector stops the loop for a third of the time. At its deadline's pace, this move would take minutes. */
+    @Test
+    void aSmallMoveUnderABacklogLandsInSecondsIfACoreIsIdle() {
+        loop.leaveACoreIdle();
+        transfer(false);
+        overload(0.3);
+        serveMisses();
+        tickFor(8, 330 << 20);
+
+        assertThat(movedBytes).isBetween(330L << 20, 420L << 20);
+    }
+
+    @Test
+    void aFullLoopThatHasACoreToItselfDoesNotSlowTheCopy() {
+        transfer(false);
+        overload(0);
+        tickFor(15, LARGE_MOVE_BYTES);
+
+        assertThat(megabytesPerSecondOver(5)).isGreaterThan(45);
     }
 
     @ParameterizedTest
@@ -216,15 +280,15 @@ class MigrationThrottleTest {
     }
 
     @Test
-    void theDeadlineOfASourceThatExitsEarnsTheFixedShareIfItCanBeMet() {
+    void theDeadlineOfASourceThatExitsOutranksEventsIfItCanBeMet() {
         transfer(false);
-        loop.neverIdle(true);
-        throttle.onSourceLeaving(100_000);
-        assertThat(megabytesPerSecondOver(4)).isBetween(30.0, 45.0);
+        overload(0.3);
+        throttle.onSourceLeaving(120_000);
+        assertThat(megabytesPerSecondOver(5)).isGreaterThan(50);
 
         throttle.onSourceLeaving(10_000);
         tickFor(1, LARGE_MOVE_BYTES);
-        assertThat(megabytesPerSecondOver(4)).isLessThan(0.5);
+        assertThat(megabytesPerSecondOver(5)).isLessThan(5);
     }
 
     @Test
@@ -260,18 +324,19 @@ class MigrationThrottleTest {
         }
     }
 
-    private boolean countOnePiece() {
-        movedBytes++;
-        return false;
+    private void fetchInAQueue(LongSupplier ageNanos) {
+        throttle.onFetched(ANSWER, true);
+        throttle.onEventWaiting(ageNanos.getAsLong());
+        loop.schedule(10 * MILLI, () -> fetchInAQueue(ageNanos));
     }
 
-    /** Counts them as bytes. */
-    private void absorbSlicesOfAMillisecond() {
-        throttle.absorb(CopyRank.WORKING_SET, () -> {
-            loop.spend(MILLI);
-            absorbSlicesOfAMillisecond();
-            return countOnePiece();
-        });
+    private long onAndOff(long ageNanos) {
+        return loop.nanos() / (500 * MILLI) % 8 == 0 ? 0 : ageNanos;
+    }
+
+    private void serveMisses() {
+        throttle.onMissesAnswered(ANSWER);
+        loop.schedule(10 * MILLI, this::serveMisses);
     }
 
     private long moveUntil(long bytes) {
@@ -286,6 +351,16 @@ class MigrationThrottleTest {
         long before = movedBytes;
         tickFor(seconds, LARGE_MOVE_BYTES);
         return (movedBytes - before) / 1e6 / seconds;
+    }
+
+    /** Keeps the loop from being idle and events late, for as long as {@link #overloaded} stays set. */
+    private void overload(double shareWithoutACore) {
+        if (overloaded) {
+            loop.wasBusyFor(MILLI);
+            loop.waitedForACore((long) (shareWithoutACore * MILLI));
+            throttle.onEventWaiting(1000 * MILLI);
+            loop.schedule(MILLI, () -> overload(shareWithoutACore));
+        }
     }
 
     private void pull(int megabytesPerSecond, int answerMillis) {
@@ -307,7 +382,6 @@ class MigrationThrottleTest {
         throttle.answer(rank, PIECE_BYTES, () -> {
             onAnswered.run();
             loop.schedule(10 * MILLI, () -> answerAgainAndAgain(rank, onAnswered));
-            return false;
         });
     }
 

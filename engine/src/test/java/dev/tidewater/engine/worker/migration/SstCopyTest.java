@@ -73,6 +73,7 @@ class SstCopyTest implements Tasks, Network {
     private RangeManifest lineage;
     private long landedAt;
     private int failedTasks;
+    private boolean isSourceBusy;
     private int oldWorkers = Integer.MAX_VALUE;
 
     @Test
@@ -88,19 +89,22 @@ class SstCopyTest implements Tasks, Network {
     }
 
     @Test
-    void aFileOfASparedSourceComesFromTheStore() throws IOException {
-        finishWithTheSourceSpared(copyOf(SstView.of(runOfManyKeys()), 1));
+    void aSourceThatSaysItIsBusyIsSparedTheRestOfAFile() throws IOException {
+        isSourceBusy = true;
+
+        finishAfterTheFirstSeconds(copyOf(SstView.of(runOfManyKeys()), 1));
 
         assertThat(lineage.isLocal()).isTrue();
         assertThat(termContext.counters().twinReads).isPositive();
     }
 
     @Test
-    void aSparedSourceStillSendsWhatTheStoreFailsToGive() throws IOException {
+    void aBusySourceStillSendsWhatTheStoreFailsToGive() throws IOException {
+        isSourceBusy = true;
         SstCopy copy = copyOf(SstView.of(runOfManyKeys()), 1);
         store.delete("run");
 
-        finishWithTheSourceSpared(copy);
+        finishAfterTheFirstSeconds(copy);
 
         assertThat(failedTasks).isPositive();
         assertThat(lineage.isLocal()).isTrue();
@@ -108,10 +112,14 @@ class SstCopyTest implements Tasks, Network {
     }
 
     @Test
-    void aSourceIsSparedOnlyForAWhile() {
+    void aSourceIsSparedForAWhileOnceFetchesHaveStoodInItsQueueForLong() {
         SourceRelief relief = new SourceRelief(0);
         Address source = new Address("old:1");
-        assertThat(relief.spare(source)).isTrue();
+        for (int tick = 0; tick < 20; tick++) {
+            relief.tick(Duration.ofMillis(50L * tick).toNanos());
+            relief.onFetched(source, tick % 4 != 3 || tick > 11);
+            assertThat(relief.isSpared(source)).isEqualTo(tick >= 16);
+        }
 
         relief.tick(Duration.ofSeconds(4).toNanos());
         assertThat(relief.isSpared(source)).isFalse();
@@ -390,11 +398,10 @@ class SstCopyTest implements Tasks, Network {
         return new SstView(run, Slice.ALL);
     }
 
-    private void finishWithTheSourceSpared(SstCopy copy) {
+    private void finishAfterTheFirstSeconds(SstCopy copy) {
         migration.throttle().tick(copy.bytesLeft(), 0);
         loop.runFor(Duration.ofSeconds(15).toNanos());
         migration.throttle().tick(copy.bytesLeft(), 0);
-        held.keySet().forEach(migration.throttle().relief()::spare);
         finish(copy);
     }
 
@@ -415,7 +422,8 @@ class SstCopyTest implements Tasks, Network {
                 () -> held.get(peer).covers(read.layer().slice())
                         ? new Response.Bytes(
                                 sourceDisk.read(read.layer().run().name(), read.position(), read.length()),
-                                Optional.empty())
+                                Optional.empty(),
+                                isSourceBusy)
                         : new Response.Declined("no copy"),
                 result -> listener.onMessage(
                         Message.FORMAT.encode(new Message.Reply(call.id(), ((Result.Ok<Response>) result).value()))));

@@ -7,7 +7,6 @@ import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.StoreMarker;
 import dev.tidewater.engine.protocol.problem.OutputProblem;
-import dev.tidewater.engine.protocol.problem.WorkerProblem;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
@@ -61,8 +60,7 @@ public final class ProgressChecker {
         long[] movedNanos = {timeline.now()};
         await(goal, () -> {
             if (status.get().map(Headway.Sample::of).map(headway::advancesWith).orElse(false)
-                    || isWaitingOutRequests()
-                    || isWaitingOutProbation()) {
+                    || isWaitingOutRequests()) {
                 movedNanos[0] = timeline.now();
             }
             Optional<String> left = obstacle.get();
@@ -77,11 +75,6 @@ public final class ProgressChecker {
     /** A publisher that takes over from another may have to wait until no earlier request can still arrive. */
     private boolean isWaitingOutRequests() {
         return status.get().stream().anyMatch(job -> job.has(OutputProblem.OUTPUT_RESUMING));
-    }
-
-    /** A worker that fell silent again and again gets no ranges for a period that doubles each time. The minute still holds for it. */
-    private boolean isWaitingOutProbation() {
-        return status.get().stream().anyMatch(job -> job.has(WorkerProblem.WORKER_ON_PROBATION));
     }
 
     /** Says how the job differs from one at rest, if it does. */
