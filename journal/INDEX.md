@@ -30,6 +30,7 @@
 - [Combining and chaining](decisions/combining-and-chaining.md)
 - [Commits are plain appends, not Kafka transactions](decisions/commit-without-transactions.md)
 - [The console, and measuring for it](decisions/console.md)
+- [Copies in idle time](decisions/copies-in-idle-time.md)
 - [Copying a savepoint back while a job reads it](decisions/copying-a-savepoint-back.md)
 - [Late events are let through at the source, and a key is erased in event time](decisions/corrections-and-erasure.md)
 - [Corrections of records that have no codec](decisions/corrections-without-a-codec.md)
