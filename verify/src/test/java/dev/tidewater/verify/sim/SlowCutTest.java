@@ -9,7 +9,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** One worker is slow to give its checkpoints, so those of the others are old by the time that the cut is logged. */
+/** A savepoint is slow to be cut or copied, so the job has long left the checkpoints in it behind. */
 class SlowCutTest extends StagedJob {
     private static final int TIMEOUT_SECONDS = 30;
 
@@ -43,6 +43,24 @@ class SlowCutTest extends StagedJob {
                         "is still in its first attempt");
         resume.run();
 
+        assertItCompletes();
+    }
+
+    @Test
+    void norIsWhatThePartsNeedWhileTheyCannotBeCopied() {
+        startAndServeEveryKey();
+        keepBusy(3);
+        Runnable mend = cluster.store().refuse(name -> name.startsWith("savepoint."));
+
+        operator.client().save("", _ -> {});
+        keepBusy(TIMEOUT_SECONDS * 2 / 3);
+        assertThat(awaitSavepoint(_ -> true).phase()).isEqualTo(SaveStatus.Phase.COPYING);
+        mend.run();
+
+        assertItCompletes();
+    }
+
+    private void assertItCompletes() {
         SaveStatus ended = awaitSavepoint(
                 save -> save.phase() == SaveStatus.Phase.DONE || save.phase() == SaveStatus.Phase.FAILED);
         assertThat(ended.phase()).as(ended.problem()).isEqualTo(SaveStatus.Phase.DONE);

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The snapshot store. For a while it may serve an object with a flipped bit, lose objects or cut them short, or be another store
@@ -40,6 +41,7 @@ public final class SimStore {
 
     private final IdentityHashMap<NavigableMap<String, byte[]>, String> places = new IdentityHashMap<>();
     private final List<Runnable> hung = new ArrayList<>();
+    private Predicate<String> refused = _ -> false;
     private boolean hangs;
     private long uploadNanosPerByte;
 
@@ -139,6 +141,12 @@ public final class SimStore {
             hung.forEach(Runnable::run);
             hung.clear();
         };
+    }
+
+    /** Requests about some names fail, until the result is run. */
+    public Runnable refuse(Predicate<String> names) {
+        refused = names;
+        return () -> refused = _ -> false;
     }
 
     /** Each process's uploads then share a link of this speed. */
@@ -242,7 +250,7 @@ public final class SimStore {
         private void call(String name) throws IOException {
             Weather weather = world.weather();
             nanosSpent += weather.strikes(Mishap.STORE_SLOW) ? world.longDelayNanos() / 4 : 3 * world.hopNanos();
-            if (hangs || !weather.connects(host, Weather.STORE) || weather.strikes(Mishap.STORE_ERROR)) {
+            if (hangs || refused.test(name) || !weather.connects(host, Weather.STORE) || weather.strikes(Mishap.STORE_ERROR)) {
                 nanosSpent += world.dice().uniform(0, 200 * Timeline.MILLIS);
                 throw new IOException("cannot reach the store for " + name);
             }
