@@ -30,7 +30,7 @@ import java.util.TreeMap;
 final class WorkingSetSaver {
     private static final int MIN_BYTES_PER_KEY = 512;
     private static final int SPREAD_BYTES_PER_KEY = 384;
-    private static final int BYTES_PER_STEP = 128 << 10;
+    private static final int BYTES_PER_STEP = 256 << 10;
     private static final Duration PAUSE = Duration.ofMillis(10);
 
     /** A step takes some milliseconds, which at the usual pause is a fifth of the loop. A busy worker must still save in the end. */

@@ -9,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Some of a key's pages in one array. A new owner gets very many keys at once, and keeps each like this until it is first used.
+ * Some of a key's pages in one array.
  *
  * @param pages for each page its two bounds, each as what it does not share with the bound before, and then its cells
  */
@@ -29,15 +29,18 @@ public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
         }
 
         public void addBound(byte[] bytes, int start, int length) {
-            int mismatch = Arrays.mismatch(lastBound.array(), 0, lastBound.size(), bytes, start, start + length);
-            int shared = mismatch < 0 ? length : mismatch;
+            int most = Math.min(lastBound.size(), length);
+            int shared = 0;
+            while (shared < most && lastBound.array()[shared] == bytes[start + shared]) {
+                shared++;
+            }
             out.writeVarLong(shared).writeVarLong(length - shared).write(bytes, start + shared, length - shared);
-            lastBound.truncate(0);
-            lastBound.write(bytes, start, length);
+            lastBound.truncate(shared);
+            lastBound.write(bytes, start + shared, length - shared);
         }
 
-        public void addCells(byte[] cells, int length) {
-            out.writeVarLong(length).write(cells, 0, length);
+        public void addCells(byte[] cells, int start, int length) {
+            out.writeVarLong(length).write(cells, start, length);
         }
 
         public int size() {
@@ -58,7 +61,7 @@ public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
         for (Page page : pages) {
             out.addBound(page.from(), 0, page.from().length);
             out.addBound(page.until(), 0, page.until().length);
-            out.addCells(page.cells(), page.cells().length);
+            out.addCells(page.cells(), 0, page.cells().length);
         }
         return out.build(key);
     }
@@ -73,9 +76,14 @@ public record PackedKey(@Field(1) byte[] key, @Field(2) byte[] pages) {
     }
 
     public List<Page> unpack() {
+        return unpack(new ByteReader(pages));
+    }
+
+    /** For pages that lie in a larger array. */
+    public static List<Page> unpack(ByteReader in) {
         List<Page> unpacked = new ArrayList<>();
         byte[] last = CellNames.FIRST;
-        for (ByteReader in = new ByteReader(pages); in.remaining() > 0; ) {
+        while (in.remaining() > 0) {
             byte[] from = readBound(in, last);
             last = readBound(in, from);
             unpacked.add(new Page(from, last, in.readSized()));

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.sst;
 
+import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.sst.BlockIndex.Parts;
 import java.io.IOException;
@@ -82,6 +83,13 @@ final class SstScan extends CellSource {
         }
     }
 
+    /** Stands on its first group, unless it has ended. */
+    static SstScan of(SstReader reader, int age) throws IOException {
+        SstScan scan = new SstScan(reader, age, () -> false);
+        scan.advance();
+        return scan;
+    }
+
     static void merge(List<SstReader> newestFirst, SstWriter out, BooleanSupplier cancelled) throws IOException {
         Keys keys = new Keys(newestFirst, cancelled);
         for (Key key = keys.next(); key != null; key = keys.next()) {
@@ -103,11 +111,24 @@ final class SstScan extends CellSource {
         return isOnItsKey();
     }
 
+    /** Passes the keys before that of another cursor, and returns whether it then stands on a group of that key. */
+    boolean skipTo(Groups other) throws IOException {
+        int order = 1;
+        while (!ended && (order = Key.compare(group, other)) < 0) {
+            advance();
+        }
+        return !ended && order == 0;
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
     private boolean isOnItsKey() {
         return !ended && key != null && key.compareTo(group) == 0;
     }
 
-    private void advance() throws IOException {
+    void advance() throws IOException {
         do {
             while (group.next()) {
                 if (slice.contains(group.hash())) {

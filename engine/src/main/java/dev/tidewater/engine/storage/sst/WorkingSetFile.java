@@ -9,10 +9,10 @@ import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.cell.RangeDeletions;
+import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,7 +27,7 @@ public final class WorkingSetFile {
     /** A key that has changed more than this since its pages were saved is read in the ordinary way. */
     private static final int MAX_CELLS_READ = 2048;
 
-    private static final int MAX_BYTES_READ = 64 << 10;
+    static final int MAX_BYTES_READ = 64 << 10;
 
     private WorkingSetFile() {}
 
@@ -71,23 +71,23 @@ public final class WorkingSetFile {
                 changes.add(scan);
             }
         }
-        return pagesNow(key, saved, changes);
+        return pagesNow(new ByteReader(saved.array(), saved.valueStart(), saved.valueLength()), changes);
     }
 
     /**
-     * @param saved stands on a key's cell in the file
+     * @param saved reads the value of a key's cell in the file
      * @param merge has the key's values, and its entries that are newer than the file
      */
-    static List<Page> pagesNow(byte[] key, CellReader saved, CellMerge merge) throws IOException {
+    static List<Page> pagesNow(ByteReader saved, CellMerge merge) throws IOException {
         List<Page> values = new ArrayList<>();
         Optional<byte[]> changes = changes(merge, values);
         if (changes.isEmpty()) {
             return List.of();
         }
-        List<Page> pages = new ArrayList<>();
-        byte[] packed = Arrays.copyOfRange(saved.array(), saved.valueStart(), saved.end());
-        for (Page page : new PackedKey(key, packed).unpack()) {
-            pages.add(update(page, changes.get(), merge.deletions()));
+        List<Page> pages = PackedKey.unpack(saved);
+        CellReader change = new CellReader();
+        for (int i = 0; i < pages.size(); i++) {
+            pages.set(i, update(pages.get(i), change.reset(changes.get()), merge.deletions()));
         }
         pages.addAll(values);
         return pages;
@@ -114,8 +114,7 @@ public final class WorkingSetFile {
     }
 
     /** The changes hold every value that exists, so a value among the saved cells is ignored. */
-    private static Page update(Page page, byte[] changes, RangeDeletions deletions) {
-        CellReader change = new CellReader().reset(changes);
+    private static Page update(Page page, CellReader change, RangeDeletions deletions) {
         boolean hasChange = change.seek(page.from()) && change.compareTo(page.until()) < 0;
         if (!hasChange && deletions.isEmpty() && CellNames.areEntries(page.from(), page.until())) {
             return page;

@@ -45,7 +45,7 @@ public final class CacheBudget implements StateMemory {
 
     final PageEditor editor = new PageEditor();
     final PageExport export = new PageExport();
-    final FlatBriefs briefs = new FlatBriefs();
+    final WorkingSetExport workingSets = new WorkingSetExport();
 
     /** For {@link BulkLoads}, whose pages lie beside the cache. The last load to start may go beyond it. */
     final long maxBulkBytes;

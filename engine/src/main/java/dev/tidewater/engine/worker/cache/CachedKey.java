@@ -52,12 +52,6 @@ public final class CachedKey implements KeyHandle {
     @Nullable
     Unencoded<?> held;
 
-    /** What an earlier owner had of a key that this one has not used yet. Such a key has no pages, and nobody holds it. */
-    byte @Nullable [] packed;
-
-    /** Cleared by the clock that evicts. */
-    boolean packedLately;
-
     /** A key that is in no cache. */
     CachedKey(byte[] key, int hash) {
         this(key, hash, CacheShare.NONE);
@@ -143,7 +137,7 @@ public final class CachedKey implements KeyHandle {
     }
 
     boolean isUnused() {
-        return pageCount() == 0 && packed == null && loads == null && held == null && !retained;
+        return pageCount() == 0 && loads == null && held == null && !retained;
     }
 
     @Override
@@ -154,11 +148,6 @@ public final class CachedKey implements KeyHandle {
     /** For a map entry that none of its pages covers. A key that has none had better load, which often brings all of it. */
     boolean surelyLacks(byte[] name) {
         return pageCount() > 0 && share.source.isSurelyAbsent(key, name);
-    }
-
-    void dropPacked() {
-        share.account(-Objects.requireNonNull(packed).length);
-        packed = null;
     }
 
     int pageCount() {
@@ -188,16 +177,6 @@ public final class CachedKey implements KeyHandle {
             isListedAsOpen = true;
             share.onOpened(this);
         }
-    }
-
-    /** Something to read its pages from, for a pass over many keys that should leave them flat. */
-    CachedKey forReading() {
-        if (pages != null || flat == null) {
-            return this;
-        }
-        CachedKey copy = new CachedKey(key, hash);
-        copy.pages = FlatPages.open(flat, share.memory.editor.names);
-        return copy;
     }
 
     /** Whether it is open, and will need its pages again soon or has promised to keep some. */

@@ -113,6 +113,8 @@ final class Evictor {
             }
             if (key != null) {
                 leave(key);
+            } else if (table.isInShard(hand) && table.markIdle(hand)) {
+                table.removeAt(hand);
             }
             handName = CellNames.FIRST;
             isHandKeyUnflushed = false;
@@ -197,10 +199,6 @@ final class Evictor {
     }
 
     private void leave(CachedKey key) {
-        if (key.packed != null && !key.packedLately) {
-            key.dropPacked();
-        }
-        key.packedLately = false;
         WalkingKeys.onPassed(key);
         bytesInUsePassed += key.isRetained() && !isHandKeyUnflushed ? key.footprint() : 0;
         if (key.isUnused()) {

@@ -1,11 +1,13 @@
 package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.CellNames;
-import dev.tidewater.engine.storage.cell.CellReader;
+import dev.tidewater.engine.worker.cache.PageView.Part;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -66,64 +68,6 @@ final class FlatPages {
     private static final int SPARED = 64;
 
     private static final int CACHE_LINE_BYTES = 64;
-
-    /** A cursor over the pages where they lie. It starts before the first. */
-    static final class Walk {
-        private final byte[] flat;
-        private final int headersEnd;
-        private int header;
-        int fromStart;
-        int fromLength;
-        int untilStart;
-        int untilLength;
-        int cellsStart;
-        int cellsEnd;
-
-        Walk(byte[] flat) {
-            this.flat = flat;
-            this.headersEnd = headersEnd(flat);
-            this.header = shortAt(flat, HEADERS_START) - HEADER_BYTES;
-            this.cellsEnd = headersEnd;
-        }
-
-        boolean next() {
-            header += HEADER_BYTES;
-            if (header >= headersEnd) {
-                return false;
-            }
-            fromStart = adjoins() ? untilStart : cellsEnd + Short.BYTES;
-            fromLength = adjoins() ? untilLength : shortAt(flat, cellsEnd);
-            untilStart = (adjoins() ? cellsEnd : fromStart + fromLength) + Short.BYTES;
-            untilLength = shortAt(flat, untilStart - Short.BYTES);
-            cellsStart = untilStart + untilLength;
-            cellsEnd = cellsStart + shortAt(flat, header + CELLS_LENGTH);
-            return true;
-        }
-
-        CellReader read(CellReader reader) {
-            return reader.reset(flat, cellsStart, cellsEnd - cellsStart);
-        }
-
-        int cursor() {
-            return shortAt(flat, header + CURSOR);
-        }
-
-        boolean wasVisited() {
-            return (int) INT.get(flat, header + LAST_CALL) != 0;
-        }
-
-        boolean adjoins() {
-            return (flat[header + FLAGS] & ADJOINS) != 0;
-        }
-
-        boolean isPassed() {
-            return (flat[header + FLAGS] & PASSED) != 0;
-        }
-
-        boolean isOfEntries() {
-            return (flat[header + FLAGS] & OF_ENTRIES) != 0;
-        }
-    }
 
     private FlatPages() {}
 
@@ -188,6 +132,36 @@ final class FlatPages {
             }
         }
         return pages;
+    }
+
+    /** The pages where they lie. */
+    static List<PageView> views(byte[] flat) {
+        List<PageView> views = new ArrayList<>(pageCount(flat));
+        int at = headersEnd(flat);
+        for (int header = shortAt(flat, HEADERS_START); header < headersEnd(flat); header += HEADER_BYTES) {
+            int flags = flat[header + FLAGS];
+            boolean adjoins = (flags & ADJOINS) != 0;
+            Part from = adjoins ? views.getLast().until() : boundAt(flat, at);
+            Part until = boundAt(flat, adjoins ? at : from.end());
+            Part cells = new Part(flat, until.end(), shortAt(flat, header + CELLS_LENGTH));
+            at = cells.end();
+            views.add(new PageView(
+                    from,
+                    until,
+                    cells,
+                    adjoins,
+                    (flags & OF_ENTRIES) != 0,
+                    (int) INT.get(flat, header + LAST_CALL),
+                    shortAt(flat, header + CURSOR),
+                    (flags & WALKED) != 0,
+                    (flags & PASSED) != 0,
+                    (flags & ON_THE_WAY) != 0));
+        }
+        return views;
+    }
+
+    private static Part boundAt(byte[] flat, int at) {
+        return new Part(flat, at + Short.BYTES, shortAt(flat, at));
     }
 
     static int pageCount(byte[] flat) {

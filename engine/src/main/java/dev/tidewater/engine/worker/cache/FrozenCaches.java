@@ -37,15 +37,24 @@ final class FrozenCaches {
         caches.clear();
     }
 
-    /** Gives a new key what a frozen cache has of it, and returns how many bytes that adds to memory. */
-    int fill(CachedKey key) {
+    /** Gives a new key what a frozen cache has of it. */
+    void fill(CachedKey key, RangeCache heir) {
         for (Frozen frozen : caches) {
-            CachedKey old = frozen.cache.table().find(key.hash, key.key, 0, key.key.length);
-            if (old != null && (old.pageCount() > 0 || old.packed != null) && frozen.isUnchanged.test(key.hash)) {
-                return take(old, key, frozen.cache.isClosed());
+            KeyTable table = frozen.cache.table();
+            int slot = table.slotOf(key.hash, key.key);
+            if (slot == KeyTable.NONE || !frozen.isUnchanged.test(key.hash)) {
+                continue;
+            }
+            CachedKey old = table.at(slot);
+            if (old == null) {
+                heir.inherit(key, table.pagesAt(slot));
+                return;
+            }
+            if (old.pageCount() > 0) {
+                heir.account(take(old, key, frozen.cache.isClosed()));
+                return;
             }
         }
-        return 0;
     }
 
     /** Has the heir look up the keys in some slots of a closed cache. Returns whether there was such a cache. */
@@ -57,9 +66,15 @@ final class FrozenCaches {
         }
         KeyTable table = frozen.cache.table();
         int end = Math.min(table.capacity(), frozen.nextSlot + slots);
-        while (frozen.nextSlot < end) {
-            CachedKey old = table.at(frozen.nextSlot++);
-            if (old != null && frozen.isUnchanged.test(old.hash)) {
+        for (; frozen.nextSlot < end; frozen.nextSlot++) {
+            int slot = frozen.nextSlot;
+            if (table.isFree(slot) || !frozen.isUnchanged.test(table.hashAt(slot))) {
+                continue;
+            }
+            CachedKey old = table.at(slot);
+            if (old == null) {
+                heir.inherit(table.packedAt(slot));
+            } else {
                 heir.addIfAbsent(old.key, old.hash);
             }
         }
@@ -71,11 +86,6 @@ final class FrozenCaches {
 
     /** @param moves whether the old key may lose its pages. Cells are overwritten in place, so two keys can never share them. */
     private static int take(CachedKey old, CachedKey key, boolean moves) {
-        if (old.packed != null) {
-            key.packed = old.packed;
-            key.packedLately = true;
-            return key.packed.length;
-        }
         if (old.flat() != null) {
             return key.takeFlat(old, moves);
         }

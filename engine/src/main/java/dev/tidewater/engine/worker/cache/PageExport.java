@@ -5,23 +5,11 @@ import dev.tidewater.engine.storage.cell.CellReader;
 import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
-import dev.tidewater.engine.worker.state.WorkingSetPart;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 
-/** Copies pages out of the cache: the answer to a query, and a key's working set for its next owner. */
+/** Copies pages out of the cache: the answer to a query, and what a key will need of a page. */
 final class PageExport {
-    /** What a page's bounds take in a message. */
-    private static final int OVERHEAD_BYTES = 32;
-
-    /** A key seldom walks through its maps at more places than this. */
-    static final int MAX_CURSORS = 6;
-
-    /** About three small cells. */
-    static final int BRIEF_CURSOR_BYTES = 56;
-
     private final CellReader reader = new CellReader();
     private final CellWriter writer = new CellWriter();
 
@@ -45,67 +33,6 @@ final class PageExport {
         }
     }
 
-    /**
-     * Adds all of a small key, but for what it has walked past. Of a larger one it adds the values, and then what lies ahead of
-     * the places where its latest calls looked.
-     */
-    void addWorkingSet(CachedKey key, int maxBytes, WorkingSetPart wanted, List<Page> out) {
-        if (wanted == WorkingSetPart.REST && !hasExcerpts(key)) {
-            return;
-        }
-        boolean isBrief = wanted == WorkingSetPart.BRIEF && hasExcerpts(key);
-        List<CachedPage> pages = new ArrayList<>(Math.min(key.pageCount(), MAX_CURSORS));
-        long keyBytes = 0;
-        for (int i = 0; i < key.pageCount() && !key.pages().hasManyPages(); i++) {
-            CachedPage page = Objects.requireNonNull(key.pages().at(i));
-            if (!page.passed) {
-                pages.add(page);
-                keyBytes += page.cells.length - (page.walked ? page.cursor : 0) + OVERHEAD_BYTES;
-            }
-        }
-        CachedPage likely = key.pages().likelyPage();
-        if (key.pages().hasManyPages() && likely != null) {
-            pages.add(likely);
-            keyBytes = Long.MAX_VALUE;
-        }
-        List<CachedPage> walked = new ArrayList<>();
-        int bytes = 0;
-        for (CachedPage page : pages) {
-            boolean hasValue = startsWithValue(page);
-            if ((isBrief || keyBytes > maxBytes) && !hasValue) {
-                walked.add(page);
-            } else if (wanted != WorkingSetPart.ENTRIES || !hasValue || hasEntries(page)) {
-                Page part = page.walked && !hasValue ? fromCursor(page) : page.toPage();
-                if (bytes + part.cells().length + OVERHEAD_BYTES <= maxBytes) {
-                    out.add(part);
-                    bytes += part.cells().length + OVERHEAD_BYTES;
-                }
-            }
-        }
-        addCursors(key, walked, maxBytes - bytes, isBrief ? BRIEF_CURSOR_BYTES : maxBytes, out);
-    }
-
-    /** Whether it has pages that end in the middle of a map or a list, with a gap after them. */
-    private static boolean hasExcerpts(CachedKey key) {
-        for (int i = 0; i < key.pageCount() && !key.pages().hasManyPages(); i++) {
-            CachedPage page = Objects.requireNonNull(key.pages().at(i));
-            if (CellNames.areEntries(page.from, page.until) && key.covering(page.until) == null) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private Page fromCursor(CachedPage page) {
-        byte[] from = nameAtCursor(page);
-        if (from == page.from) {
-            return page.toPage();
-        }
-        writer.clear();
-        writer.endWithRest(reader);
-        return new Page(from, page.until, writer.toArray());
-    }
-
     private static void addAnswerBackward(CachedKey key, LoadedPages loaded, PageQuery query, List<Page> out) {
         List<Page> row = new ArrayList<>();
         int bytes = 0;
@@ -122,34 +49,6 @@ final class PageExport {
                     : null;
         }
         out.addAll(row.reversed());
-    }
-
-    private void addCursors(CachedKey key, List<CachedPage> pages, int maxBytes, int maxCursorBytes, List<Page> out) {
-        pages.removeIf(page -> page.lastCall == 0);
-        int reference = pages.isEmpty() ? 0 : pages.getFirst().lastCall;
-        pages.sort(Comparator.<CachedPage, Boolean>comparing(page -> !page.isOnTheWay)
-                .thenComparingInt(page -> reference - page.lastCall));
-        int cursors = Math.min(pages.size(), MAX_CURSORS);
-        // What the end of a map leaves of its share goes to the others.
-        pages.subList(0, cursors)
-                .sort(Comparator.comparing(page ->
-                        key.covering(page.until) != null || page.cells.length > page.cursor + 2 * OVERHEAD_BYTES));
-        int bytes = 0;
-        for (int i = 0; i < cursors; i++) {
-            int room = Math.min(maxCursorBytes, (maxBytes - bytes) / (cursors - i) - OVERHEAD_BYTES);
-            CachedPage page = pages.get(i);
-            List<Page> row = new ArrayList<>(2);
-            if (room > 0) {
-                addAnswer(key, LoadedPages.NONE, new PageQuery(key.key, nameAtCursor(page), CellNames.LAST, room), row);
-            }
-            for (Page part : row) {
-                if (part.cells().length > maxBytes - bytes) {
-                    break;
-                }
-                out.add(part);
-                bytes += part.cells().length + OVERHEAD_BYTES;
-            }
-        }
     }
 
     /** Unless that is the page's own start, the reader is left on its cell. */
@@ -194,21 +93,5 @@ final class PageExport {
             }
         }
         return new Page(from, page.until, writer.toArray());
-    }
-
-    /** Whether a page's first cell is a whole state, as a value is, rather than one entry of a map. */
-    private boolean startsWithValue(CachedPage page) {
-        return !CellNames.areEntries(page.from, page.until)
-                && reader.reset(page.cells).next()
-                && reader.isWholeState();
-    }
-
-    private boolean hasEntries(CachedPage page) {
-        for (reader.reset(page.cells); reader.next(); ) {
-            if (!reader.isWholeState()) {
-                return true;
-            }
-        }
-        return false;
     }
 }

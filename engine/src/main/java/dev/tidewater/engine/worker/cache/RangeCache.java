@@ -3,10 +3,12 @@ package dev.tidewater.engine.worker.cache;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.LongNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.sst.Shard;
 import dev.tidewater.engine.worker.state.CellFilter;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.Loaded;
@@ -39,7 +41,8 @@ public final class RangeCache implements StateBackend {
     private static final int MAX_BYTES_ON_THE_WAY = 4 << 10;
 
     private final CacheBudget memory;
-    private final KeyTable table = new KeyTable();
+    private final Shards shards;
+    private final KeyTable table;
     private final ReadAhead readAhead = new ReadAhead();
     private final CommonNames commonNames = new CommonNames();
     private final FrozenCaches frozenCaches = new FrozenCaches();
@@ -57,6 +60,8 @@ public final class RangeCache implements StateBackend {
         this.memory = memory;
         this.bulkLoads = new BulkLoads(memory);
         this.share = new CacheShare(memory, source);
+        this.shards = new Shards(share);
+        this.table = new KeyTable(shards);
         this.evictor = new Evictor(table, share);
         this.prefetches = new Prefetches(this, source::isAtHand, source::takePrefetchTurn);
         memory.register(this);
@@ -64,14 +69,21 @@ public final class RangeCache implements StateBackend {
 
     @Override
     public CachedKey open(int hash, byte[] bytes, int offset, int length) {
-        CachedKey key = table.find(hash, bytes, offset, length);
-        if (key == null) {
-            key = add(Arrays.copyOfRange(bytes, offset, offset + length), hash);
+        int slot = table.slotOf(hash, bytes, offset, length);
+        CachedKey key = slot == KeyTable.NONE ? null : table.at(slot);
+        if (key != null) {
+            return key;
         }
-        if (key.packed != null) {
-            inherit(key, new PackedKey(key.key, key.packed).unpack());
-            key.dropPacked();
-        }
+        byte[] own = Arrays.copyOfRange(bytes, offset, offset + length);
+        return slot == KeyTable.NONE ? add(own, hash) : takeFromShard(slot, own, hash);
+    }
+
+    private CachedKey takeFromShard(int slot, byte[] bytes, int hash) {
+        CachedKey key = new CachedKey(bytes, hash, share);
+        List<Page> pages = table.pagesAt(slot);
+        table.replaceAt(slot, key);
+        account(key.footprint());
+        inherit(key, pages);
         return key;
     }
 
@@ -181,17 +193,42 @@ public final class RangeCache implements StateBackend {
         if (isClosed() || hasEvictedWrites(hash)) {
             return;
         }
-        CachedKey key = table.find(hash, inherited.key(), 0, inherited.key().length);
-        if (key == null) {
-            key = new CachedKey(inherited.key(), hash, share);
-            key.packed = inherited.pages();
-            key.packedLately = true;
-            table.add(key);
-            account(key.footprint() + key.packed.length);
-        } else if (key.pageCount() == 0 && key.packed == null) {
-            // One that has pages has had its first touch, which brought the same.
+        int slot = table.slotOf(hash, inherited.key());
+        CachedKey key = withoutPagesAt(slot);
+        if (slot == KeyTable.NONE) {
+            table.add(hash, shards.add(hash, inherited));
+        } else if (key != null) {
             inherit(key, inherited.unpack());
         }
+    }
+
+    @Override
+    public void install(Shard shard) {
+        if (isClosed() || shard.isEmpty()) {
+            return;
+        }
+        long first = shards.addAll(shard);
+        for (int record = 0; record < shard.records(); record++) {
+            Groups found = shard.record(record);
+            int hash = found.hash();
+            int slot = table.slotOf(hash, found.array(), found.keyStart(), found.keyLength());
+            boolean isCurrent = !hasEvictedWrites(hash);
+            if (isCurrent && slot == KeyTable.NONE) {
+                table.add(hash, first + record);
+                continue;
+            }
+            CachedKey key = withoutPagesAt(slot);
+            if (isCurrent && key != null) {
+                inherit(key, shard.pagesOf(record));
+            }
+            shards.remove(first + record);
+        }
+    }
+
+    /** A key that has pages has had its first touch, which brought the same as is being inherited. */
+    private @Nullable CachedKey withoutPagesAt(int slot) {
+        CachedKey key = slot == KeyTable.NONE ? null : table.at(slot);
+        return key != null && key.pageCount() == 0 ? key : null;
     }
 
     @Override
@@ -211,13 +248,14 @@ public final class RangeCache implements StateBackend {
 
     @Override
     public void inheritRest(PackedKey inherited) {
-        CachedKey key = table.find(Keys.hash(inherited.key()), inherited.key(), 0, inherited.key().length);
-        if (key == null || isClosed() || hasEvictedWrites(key.hash)) {
+        int hash = Keys.hash(inherited.key());
+        int slot = table.slotOf(hash, inherited.key());
+        if (slot == KeyTable.NONE || isClosed() || hasEvictedWrites(hash)) {
             return;
         }
-        if (key.packed != null) {
-            account(inherited.pages().length - key.packed.length);
-            key.packed = inherited.pages();
+        CachedKey key = table.at(slot);
+        if (key == null) {
+            table.replaceAt(slot, inherited);
         } else {
             inherit(key, inherited.unpack());
         }
@@ -258,8 +296,9 @@ public final class RangeCache implements StateBackend {
         List<Page> row = new ArrayList<>();
         memory.export.addAnswer(key, LoadedPages.of(loaded), query, row);
         List<Page> pages = LongNames.cutBefore(query, row);
-        if (extraBytes > 0) {
-            memory.export.addWorkingSet(key, extraBytes, WorkingSetPart.BRIEF, pages);
+        PackedKey brief = extraBytes > 0 ? memory.workingSets.of(key, extraBytes, WorkingSetPart.BRIEF) : null;
+        if (brief != null) {
+            pages.addAll(brief.unpack());
         }
         return pages;
     }
@@ -274,10 +313,10 @@ public final class RangeCache implements StateBackend {
             List<PackedKey> out) {
         int slot = position;
         for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
-            CachedKey key = table.at(slot);
             bytes += VISIT_BYTES;
-            int keyBytes = key != null && slice.contains(key.hash) ? bytesByHash.applyAsInt(key.hash) : 0;
-            PackedKey packed = key != null && keyBytes > 0 ? export(key, keyBytes, part) : null;
+            int hash = table.hashAt(slot);
+            int keyBytes = !table.isFree(slot) && slice.contains(hash) ? bytesByHash.applyAsInt(hash) : 0;
+            PackedKey packed = keyBytes > 0 ? export(slot, keyBytes, part) : null;
             if (packed != null) {
                 out.add(packed);
                 bytes += packed.key().length + packed.pages().length;
@@ -286,19 +325,12 @@ public final class RangeCache implements StateBackend {
         return slot < table.capacity() ? slot : -1;
     }
 
-    private @Nullable PackedKey export(CachedKey key, int maxBytes, WorkingSetPart part) {
-        if (key.packed != null) {
-            return new PackedKey(key.key, key.packed);
+    private @Nullable PackedKey export(int slot, int maxBytes, WorkingSetPart part) {
+        CachedKey key = table.at(slot);
+        if (key == null) {
+            return table.packedAt(slot);
         }
-        byte[] flat = key.flat();
-        PackedKey brief =
-                flat != null && part == WorkingSetPart.BRIEF ? memory.briefs.of(key.key, flat, maxBytes) : null;
-        if (brief != null || key.pageCount() == 0) {
-            return brief;
-        }
-        List<Page> pages = new ArrayList<>();
-        memory.export.addWorkingSet(key.forReading(), maxBytes, part, pages);
-        return pages.isEmpty() ? null : PackedKey.of(key.key, pages);
+        return key.pageCount() == 0 ? null : memory.workingSets.of(key, maxBytes, part);
     }
 
     @Override
@@ -338,7 +370,7 @@ public final class RangeCache implements StateBackend {
     }
 
     void addIfAbsent(byte[] bytes, int hash) {
-        if (table.find(hash, bytes, 0, bytes.length) == null) {
+        if (table.slotOf(hash, bytes) == KeyTable.NONE) {
             add(bytes, hash);
         }
     }
@@ -348,7 +380,7 @@ public final class RangeCache implements StateBackend {
         table.add(key);
         account(key.footprint());
         if (isTakingUp() && !hasEvictedWrites(hash)) {
-            account(frozenCaches.fill(key));
+            frozenCaches.fill(key, this);
         }
         return key;
     }
@@ -424,13 +456,15 @@ public final class RangeCache implements StateBackend {
         }
         CachedPage before = key.lower(from);
         if ((before != null && before.isOnTheWay && Arrays.equals(before.until, from)) || commonNames.count(from)) {
-            pages.forEach(page -> page.isOnTheWay = true);
-            key.walks |= pages.stream().anyMatch(CachedPage::liesAhead);
+            for (CachedPage page : pages) {
+                page.isOnTheWay = true;
+                key.walks |= page.liesAhead();
+            }
         }
     }
 
     /** The previous owner was at work where each row of pages starts, so that is passed on if the range moves again. */
-    private void inherit(CachedKey key, List<Page> pages) {
+    void inherit(CachedKey key, List<Page> pages) {
         List<CachedPage> pieces = new ArrayList<>(2);
         Page before = null;
         for (Page page : pages) {
@@ -455,7 +489,7 @@ public final class RangeCache implements StateBackend {
         throw new IllegalStateException("a key of one epoch was used with the state of another");
     }
 
-    private void account(long bytes) {
+    void account(long bytes) {
         share.account(bytes);
     }
 }

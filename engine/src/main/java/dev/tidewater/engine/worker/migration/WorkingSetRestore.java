@@ -3,8 +3,8 @@ package dev.tidewater.engine.worker.migration;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.Shard;
 import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.storage.sst.SstViews;
 import dev.tidewater.engine.storage.sst.WorkingSetScan;
@@ -89,13 +89,13 @@ final class WorkingSetRestore {
     private void readNext(WorkingSetScan scan, List<SstView> layers) {
         int bytes = context.term().settings().transferChunkBytes();
         context.term().ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
-            if (result instanceof Result.Ok<List<PackedKey>>(List<PackedKey> keys)
-                    && !keys.isEmpty()
+            if (result instanceof Result.Ok<Shard>(Shard shard)
+                    && !shard.isEmpty()
                     && isScanning()
                     && context.term().memory().canEvictForMore()) {
                 context.term().ports().witness().saw(CoverageMark.WORKING_SET_RESTORED);
                 readNext(scan, layers);
-                keys.forEach(backend::inherit);
+                backend.install(shard);
             } else {
                 stop();
                 layers.forEach(

@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker.state;
 
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.PackedKey;
+import dev.tidewater.engine.storage.sst.Shard;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
@@ -26,7 +27,10 @@ public interface WorkingSet {
     /** Takes cells that the previous owner had in memory. It may ignore them. */
     void inherit(PackedKey inherited);
 
-    /** Takes more of them, for a key whose {@linkplain WorkingSetPart#BRIEF brief} has come. */
+    /** The same for all the keys of a shard from a saved working set. The shard is then the backend's own. */
+    void install(Shard shard);
+
+    /** Takes more cells, for a key whose {@linkplain WorkingSetPart#BRIEF brief} has come. */
     void inheritRest(PackedKey inherited);
 
     /**

@@ -176,8 +176,10 @@ class LayeredReadModelTest {
     private void checkScan() throws IOException {
         WorkingSetScan scan = files.scanWorkingSet(layers);
         List<String> found = new ArrayList<>();
-        for (List<PackedKey> keys = scan.next(1); !keys.isEmpty(); keys = scan.next(1 << random.nextInt(12))) {
-            for (PackedKey key : keys) {
+        for (Shard shard = scan.next(1); !shard.isEmpty(); shard = scan.next(1 << random.nextInt(12))) {
+            for (int record = 0; record < shard.records(); record++) {
+                PackedKey key = shard.packed(record);
+                assertThat(key.pages()).isNotEmpty();
                 found.add(new String(key.key(), UTF_8));
                 for (Page page : key.unpack()) {
                     assertThat(Cells.describe(page))

@@ -8,6 +8,7 @@ import dev.tidewater.engine.storage.cell.CellWriter;
 import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.Shard;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -83,9 +84,9 @@ public final class SavedSet {
     /** Gives a backend the next keys of a scan, and returns whether there were any. */
     public static boolean restoreSome(WorkingSetScan scan, int bytes, StateBackend backend) {
         try {
-            List<PackedKey> keys = scan.next(bytes);
-            keys.forEach(backend::inherit);
-            return !keys.isEmpty();
+            Shard shard = scan.next(bytes);
+            backend.install(shard);
+            return shard.records() > 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
