@@ -56,6 +56,7 @@ public final class JsonCodec<T> implements Codec<T> {
     private final boolean sortsSets;
     private final boolean isForKeys;
     private final boolean isFlatRecord;
+    private final @Nullable JsonFlatWriter flatWriter;
 
     /** Made when it is first asked for, and then kept, since declarations are compared by their codecs. */
     private @Nullable JsonCodec<T> forKeys;
@@ -71,6 +72,7 @@ public final class JsonCodec<T> implements Codec<T> {
         this.sortsSets = sorting != Sorting.NONE && JsonFields.hasUnorderedSet(type, mapper);
         this.isForKeys = isForKeys;
         this.isFlatRecord = mapper.equals(STRICT) && JsonFlatRecords.isFlat(type, mapper);
+        this.flatWriter = isFlatRecord && !isForKeys ? JsonFlatWriter.of(type, mapper) : null;
         ObjectMapper plain = JsonEmptyObjects.refusedIn(mapper);
         ObjectMapper publishing = isForKeys ? plain : JsonOrderedMaps.keptIn(plain, type);
         // Other programs expect ISO 8601, which has offsets and no regions.
@@ -221,6 +223,10 @@ public final class JsonCodec<T> implements Codec<T> {
     /** The type need not be readable. If it has no properties itself, as a sealed interface of records, the value's own are written. */
     @Override
     public byte[] encodeOutput(T value) {
+        byte[] flat = flatWriter == null ? null : flatWriter.write(value);
+        if (flat != null) {
+            return flat;
+        }
         byte[] bytes = write(outputWriter, value);
         if (value.getClass() != type && isWrittenAsDeclared()) {
             byte[] own = write(outputWriter.forType(value.getClass()), value);

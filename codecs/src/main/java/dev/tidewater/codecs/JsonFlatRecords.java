@@ -9,7 +9,9 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.ClassUtil;
+import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Executable;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -32,7 +34,7 @@ final class JsonFlatRecords {
      */
     static boolean isFlat(Class<?> type, ObjectMapper mapper) {
         return type.isRecord()
-                && hasOnlyHarmlessAnnotations(type)
+                && annotationsOf(type).allMatch(each -> HARMLESS_ANNOTATIONS.contains(each.annotationType()))
                 && mapper.getSerializationConfig().introspect(mapper.constructType(type)).findProperties().stream()
                         .map(BeanPropertyDefinition::getRawPrimaryType)
                         .allMatch(each -> each == String.class || ClassUtil.primitiveType(each) != null);
@@ -51,12 +53,28 @@ final class JsonFlatRecords {
         return true;
     }
 
-    private static boolean hasOnlyHarmlessAnnotations(Class<?> type) {
-        return Stream.<AnnotatedElement[]>of(
-                                new AnnotatedElement[] {type}, type.getDeclaredFields(), type.getDeclaredMethods())
+    /** Whether a property can be left out although it is not null. */
+    static boolean mayOmitValues(Class<?> type) {
+        return annotationsOf(type)
+                .anyMatch(annotation -> annotation instanceof JsonInclude include
+                        && include.value() != JsonInclude.Include.ALWAYS
+                        && include.value() != JsonInclude.Include.NON_NULL);
+    }
+
+    /** Jackson adds those of a constructor's parameter to the property's. */
+    private static Stream<Annotation> annotationsOf(Class<?> type) {
+        AnnotatedElement[] parameters = Stream.<Executable[]>of(type.getDeclaredConstructors(), type.getDeclaredMethods())
+                .flatMap(Stream::of)
+                .flatMap(executable -> Stream.of(executable.getParameters()))
+                .toArray(AnnotatedElement[]::new);
+        return Stream.concat(
+                Stream.<AnnotatedElement[]>of(
+                                new AnnotatedElement[] {type},
+                                type.getDeclaredFields(),
+                                type.getDeclaredMethods(),
+                                parameters)
                         .flatMap(Stream::of)
-                        .flatMap(element -> Stream.of(element.getAnnotations()))
-                        .allMatch(annotation -> HARMLESS_ANNOTATIONS.contains(annotation.annotationType()))
-                && Stream.of(type.getInterfaces()).allMatch(JsonFlatRecords::hasOnlyHarmlessAnnotations);
+                        .flatMap(element -> Stream.of(element.getAnnotations())),
+                Stream.of(type.getInterfaces()).flatMap(JsonFlatRecords::annotationsOf));
     }
 }
