@@ -288,6 +288,14 @@ final class FlatPages {
         return sum;
     }
 
+    static int touchAll(byte[] flat) {
+        int sum = 0;
+        for (int at = CACHE_LINE_BYTES; at < flat.length; at += CACHE_LINE_BYTES) {
+            sum += flat[at];
+        }
+        return sum;
+    }
+
     private static int recentCellsEnd(RecentCells pages) {
         int end = RECENT_CELLS;
         for (int slot = 0; slot < RecentCells.SLOTS; slot++) {

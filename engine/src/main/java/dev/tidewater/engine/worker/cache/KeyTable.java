@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.cache;
 
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.worker.cache.CachedPage.Depth;
@@ -19,7 +20,8 @@ final class KeyTable {
 
     private static final long[] NO_PLACES = {};
 
-    private final Shards shards;
+    final Shards shards;
+
     private @Nullable CachedKey[] keys = new CachedKey[16];
 
     /** Each slot's hash plus one, or 0 if it is free, so that probing and growing touch no key. */
@@ -33,8 +35,8 @@ final class KeyTable {
     /** Only keeps the compiler from dropping the reads that {@link #warm} makes. */
     int touched;
 
-    KeyTable(Shards shards) {
-        this.shards = shards;
+    KeyTable(CacheShare share) {
+        this.shards = new Shards(share);
     }
 
     int size() {
@@ -153,6 +155,21 @@ final class KeyTable {
         for (int i = 0; i < count; i++) {
             CachedKey key = keys[slots[i]];
             sum += key == null || key.held == null ? 0 : key.held.touch();
+        }
+        touched = sum;
+    }
+
+    /** The same for all that is flat of a slice's keys in some slots, which are about to be copied out. */
+    void warmWhole(int from, int until, Slice slice) {
+        int sum = 0;
+        for (int pass = 0; pass < 2; pass++) {
+            for (int slot = from; slot < Math.min(until, keys.length); slot++) {
+                CachedKey key = keys[slot];
+                byte[] flat = key != null && slice.contains(hashAt(slot)) ? key.flat() : null;
+                if (key != null && flat != null) {
+                    sum += pass == 0 ? key.key.length + flat.length : FlatPages.touchAll(flat);
+                }
+            }
         }
         touched = sum;
     }

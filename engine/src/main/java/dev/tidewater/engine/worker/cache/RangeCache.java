@@ -37,11 +37,12 @@ public final class RangeCache implements StateBackend {
     /** Looking at a slot counts as copying this much, so that an export of nothing also ends in time. */
     private static final int VISIT_BYTES = 16;
 
+    private static final int SLOTS_PER_WARMING = 32;
+
     /** A larger load is a scan, which is over by the time that its pages could be evicted. */
     private static final int MAX_BYTES_ON_THE_WAY = 4 << 10;
 
     private final CacheBudget memory;
-    private final Shards shards;
     private final KeyTable table;
     private final ReadAhead readAhead = new ReadAhead();
     private final CommonNames commonNames = new CommonNames();
@@ -60,8 +61,7 @@ public final class RangeCache implements StateBackend {
         this.memory = memory;
         this.bulkLoads = new BulkLoads(memory);
         this.share = new CacheShare(memory, source);
-        this.shards = new Shards(share);
-        this.table = new KeyTable(shards);
+        this.table = new KeyTable(share);
         this.evictor = new Evictor(table, share);
         this.prefetches = new Prefetches(this, source::isAtHand, source::takePrefetchTurn);
         memory.register(this);
@@ -196,7 +196,7 @@ public final class RangeCache implements StateBackend {
         int slot = table.slotOf(hash, inherited.key());
         CachedKey key = withoutPagesAt(slot);
         if (slot == KeyTable.NONE) {
-            table.add(hash, shards.add(hash, inherited));
+            table.add(hash, table.shards.add(hash, inherited));
         } else if (key != null) {
             inherit(key, inherited.unpack());
         }
@@ -207,7 +207,7 @@ public final class RangeCache implements StateBackend {
         if (isClosed() || shard.isEmpty()) {
             return;
         }
-        long first = shards.addAll(shard);
+        long first = table.shards.addAll(shard);
         for (int record = 0; record < shard.records(); record++) {
             Groups found = shard.record(record);
             int hash = found.hash();
@@ -221,7 +221,7 @@ public final class RangeCache implements StateBackend {
             if (isCurrent && key != null) {
                 inherit(key, shard.pagesOf(record));
             }
-            shards.remove(first + record);
+            table.shards.remove(first + record);
         }
     }
 
@@ -313,6 +313,9 @@ public final class RangeCache implements StateBackend {
             List<PackedKey> out) {
         int slot = position;
         for (int bytes = 0; slot < table.capacity() && bytes < maxBytes; slot++) {
+            if (slot % SLOTS_PER_WARMING == 0) {
+                table.warmWhole(slot, slot + SLOTS_PER_WARMING, slice);
+            }
             bytes += VISIT_BYTES;
             int hash = table.hashAt(slot);
             int keyBytes = !table.isFree(slot) && slice.contains(hash) ? bytesByHash.applyAsInt(hash) : 0;

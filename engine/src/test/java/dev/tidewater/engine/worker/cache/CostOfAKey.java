@@ -96,6 +96,8 @@ final class CostOfAKey {
     private static Meters heirOf(Meters old) {
         Meters heir = new Meters(METERS, CACHE_BYTES_EACH);
         heir.slot = old.slot;
+        // To make up their cells would take longer than what is being timed.
+        heir.prefetches = false;
         return heir;
     }
 

@@ -34,6 +34,7 @@ final class Meters {
     long slot = 1_998_624;
     long misses;
     long loads;
+    boolean prefetches = true;
 
     /** Is given every write. */
     @Nullable
@@ -89,7 +90,7 @@ final class Meters {
         counters[0]++;
         access.state(METER).set(counters);
         cache.apply(key, access.writes(), commit);
-        cache.prefetch(key, access.prefetches());
+        cache.prefetch(key, prefetches ? access.prefetches() : List.of());
         if (journal != null) {
             journal.write(key.bytes(), access.writes());
         }

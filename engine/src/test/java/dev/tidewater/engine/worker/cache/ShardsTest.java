@@ -20,8 +20,8 @@ import org.junit.jupiter.api.Test;
 
 class ShardsTest {
     private final CacheBudget memory = new CacheBudget(1 << 30);
-    private final Shards shards = new Shards(new CacheShare(memory, (_, _, _, _) -> {}));
-    private final KeyTable table = new KeyTable(shards);
+    private final KeyTable table = new RangeCache(memory, (_, _, _, _) -> {}).table();
+    private final Shards shards = table.shards;
 
     /** Three keys share each hash, and all hashes crowd into a few slots. */
     @Test
