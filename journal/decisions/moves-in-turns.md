@@ -18,7 +18,7 @@ On separate machines a grow of the plain job added 350 to 520 ms in its first se
 
 ## Turns alone gained nothing
 We expected the new owner to be the limit. But profiles from separate machines showed that **the old owners fell behind first**, and with turns they keep their load for longer.
-Making briefs took a quarter of such a loop, since each key was opened into page objects. `FlatBriefs` now packs a brief from the flat array, in 0.6 µs a key where it took 2.7.
+Making briefs took a quarter of such a loop, since each key was opened into page objects. `FlatBriefs` ([since replaced](shards.md)) now packs a brief from the flat array, in 0.6 µs a key where it took 2.7.
 Those are the best of 300 passes over 2,000 keys on one thread; a second pair of processes gave 1.6 and 3.5.
 
     ./tidewater bench moves-small --jar plain-job.jar --generator com.kestrel.metering.History --cases public --steps grow \
