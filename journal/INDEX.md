@@ -116,6 +116,7 @@
 - [What grows with the fleet](decisions/scale.md)
 - [Asking a schema registry](decisions/schema-registries.md)
 - [Verdicts on unknown schemas](decisions/schema-verdicts.md)
+- [Shards: what a key costs to keep, save and restore](decisions/shards.md)
 - [Workers rewrite a savepoint for other partitions](decisions/shared-rewrites.md)
 - [Slow brokers and quotas](decisions/slow-brokers-and-quotas.md)
 - [Leaving a slow machine](decisions/slow-workers.md)

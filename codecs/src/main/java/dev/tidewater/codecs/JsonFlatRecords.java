@@ -63,7 +63,8 @@ final class JsonFlatRecords {
 
     /** Jackson adds those of a constructor's parameter to the property's. */
     private static Stream<Annotation> annotationsOf(Class<?> type) {
-        AnnotatedElement[] parameters = Stream.<Executable[]>of(type.getDeclaredConstructors(), type.getDeclaredMethods())
+        AnnotatedElement[] parameters = Stream.<Executable[]>of(
+                        type.getDeclaredConstructors(), type.getDeclaredMethods())
                 .flatMap(Stream::of)
                 .flatMap(executable -> Stream.of(executable.getParameters()))
                 .toArray(AnnotatedElement[]::new);

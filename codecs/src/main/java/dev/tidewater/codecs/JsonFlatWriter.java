@@ -51,7 +51,8 @@ final class JsonFlatWriter {
     /** Null unless it can write that flat record. */
     static @Nullable JsonFlatWriter of(Class<?> type, ObjectMapper mapper) {
         try {
-            JsonSerializer<?> serializer = mapper.getSerializerProviderInstance().findValueSerializer(type);
+            JsonSerializer<?> serializer =
+                    mapper.getSerializerProviderInstance().findValueSerializer(type);
             if (serializer.getClass() != BeanSerializer.class || JsonFlatRecords.mayOmitValues(type)) {
                 return null;
             }

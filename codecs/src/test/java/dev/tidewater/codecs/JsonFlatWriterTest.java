@@ -36,8 +36,7 @@ class JsonFlatWriterTest {
     @JsonInclude(JsonInclude.Include.NON_DEFAULT)
     record Sparse(long count, long other) {}
 
-    record Blank(
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) String text, long other) {}
+    record Blank(@JsonInclude(JsonInclude.Include.NON_EMPTY) String text, long other) {}
 
     record Quoted(long count) {
         Quoted(@JsonFormat(shape = JsonFormat.Shape.STRING) long count) {
@@ -99,7 +98,9 @@ class JsonFlatWriterTest {
 
     private static long someNumber(Random random) {
         List<Long> edges = List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, (long) Integer.MIN_VALUE);
-        return random.nextInt(4) == 0 ? edges.get(random.nextInt(edges.size())) : random.nextLong() >> random.nextInt(64);
+        return random.nextInt(4) == 0
+                ? edges.get(random.nextInt(edges.size()))
+                : random.nextLong() >> random.nextInt(64);
     }
 
     private static String someText(Random random) {

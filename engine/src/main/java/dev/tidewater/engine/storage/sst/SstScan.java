@@ -1,7 +1,7 @@
 package dev.tidewater.engine.storage.sst;
 
-import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.sst.BlockIndex.Parts;
 import java.io.IOException;
 import java.util.ArrayDeque;

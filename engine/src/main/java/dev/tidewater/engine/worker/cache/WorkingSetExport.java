@@ -211,7 +211,9 @@ final class WorkingSetExport {
             addBound(page.from());
         }
         cells.clear();
-        for (; more && cells.size() < wantedBytes && reader.valueLength() <= room - cells.size(); more = reader.next()) {
+        for (;
+                more && cells.size() < wantedBytes && reader.valueLength() <= room - cells.size();
+                more = reader.next()) {
             cells.add(reader);
             cells.addFollowing(reader, CellNames.LAST, wantedBytes);
         }
