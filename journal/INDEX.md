@@ -60,6 +60,7 @@
 - [Forgotten producers and wrong clocks](decisions/forgotten-producers.md)
 - [Fuzzing](decisions/fuzzing.md)
 - [Deleting what nobody needs](decisions/garbage.md)
+- [Generated access to the wire's records](decisions/generated-wire-access.md)
 - [A job follows its input to more partitions, and its keys stay where they are](decisions/growing-inputs.md)
 - [A table is loaded whole, whatever the past of its topic](decisions/grown-tables.md)
 - [A benchmark in which moves collapse](decisions/hard-benchmark.md)
@@ -114,6 +115,7 @@
 - [Runs or RocksDB](decisions/runs-or-rocksdb.md)
 - [Savepoints](decisions/savepoints.md)
 - [What grows with the fleet](decisions/scale.md)
+- [Scaling on Kubernetes](decisions/scaling-on-kubernetes.md)
 - [Asking a schema registry](decisions/schema-registries.md)
 - [Verdicts on unknown schemas](decisions/schema-verdicts.md)
 - [Shards: what a key costs to keep, save and restore](decisions/shards.md)
@@ -480,6 +482,7 @@
 - [KN4. After a pause, a broadcast table prices events by a later change](bugs/bug-KN4-broadcast-has-only-latest-rows.md)
 - [KN4a. Behind a `keyBy`, a backlog can see a later broadcast table](bugs/bug-KN4a-merged-partitions-see-a-later-table.md)
 - [KN4b. A window's result in a backlog could see a later broadcast table](bugs/bug-KN4b-timer-in-a-backlog.md)
+- [KN4c. A timer in a backlog saw a later broadcast table if an added partition stood still](bugs/bug-KN4c-a-partition-that-stands-still.md)
 - [KN5. One wrong time made the rest of a backlog late](bugs/bug-KN5-one-wrong-time.md)
 - [KN6. With idleAfter, the events of a sender that cannot send become late](bugs/bug-KN6-senders-that-cannot-send.md)
 - [KN9. A new job could miss that its table had grown](bugs/bug-KN9-missed-growth.md)
@@ -603,6 +606,7 @@
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
 - [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)
 - [RP7. After a stop, timers fired ahead of the events that would have cancelled them](bugs/bug-RP7-silence-after-a-stop.md)
+- [RP8. The manifests let a worker fill its node](bugs/bug-RP8-a-worker-could-fill-its-node.md)
 - [S1. Restarts while the store took no uploads left a range that no worker could load](bugs/bug-S1-unsaved-spans.md)
 - [S10. Values of a little over 1 MiB ran a worker out of memory after a failover](bugs/bug-S10-values-over-a-mebibyte.md)
 - [S2. An `Error` from a job's code killed every worker in turn](bugs/bug-S2-errors-kill-workers.md)
