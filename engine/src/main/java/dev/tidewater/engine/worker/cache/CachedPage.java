@@ -69,6 +69,12 @@ final class CachedPage {
         return isOnTheWay && !passed && endsInAMap();
     }
 
+    /** All of it, less the entries that its key has walked past. */
+    int bytesNotWalked() {
+        boolean startsInAMap = CellNames.stateLength(from, from.length) < from.length;
+        return walked && startsInAMap ? Math.max(1, cells.length - cursor) : cells.length;
+    }
+
     /** About what a page takes in a flat key, with its header and bounds. */
     static int flatBytes(int cellBytes) {
         return cellBytes + 48;

@@ -13,7 +13,9 @@ final class Evictor {
     private static final int ROOMY_KEY_BYTES = 2048;
 
     /** A page is not cut short for less than this. */
-    private static final int MIN_CUT_BYTES = 128;
+    private static final int MIN_CUT_BYTES = 48;
+
+    private static final int SMALL_CELL_BYTES = 128;
 
     private final KeyTable table;
     private final CacheShare share;
@@ -183,15 +185,16 @@ final class Evictor {
             page.usedLately = false;
             return;
         }
-        boolean isTooLong = aheadBytes > 0 && page.cells.length > aheadBytes + MIN_CUT_BYTES;
+        int keptBytes = Math.min(aheadBytes > 0 ? aheadBytes : page.cells.length, page.bytesNotWalked());
+        boolean isTooLong = page.cells.length > keptBytes + MIN_CUT_BYTES;
         page.wasSpared = (aheadBytes > 0 || WalkingKeys.isAtWorkIn(key, page))
-                && walking.spare(key, CachedPage.flatBytes(isTooLong ? aheadBytes : page.cells.length), roomAhead());
+                && walking.spare(key, CachedPage.flatBytes(isTooLong ? keptBytes : page.cells.length), roomAhead());
         if ((isTooLong || !page.wasSpared) && mayEvict(key, page)) {
             share.account(-key.remove(page));
             if (page.wasSpared) {
-                Page part = share.memory.export.atCursor(key, page, aheadBytes);
+                Page part = share.memory.export.atCursor(key, page, keptBytes);
                 // One large cell is more than was spared.
-                if (part.cells().length <= aheadBytes + MIN_CUT_BYTES) {
+                if (part.cells().length <= keptBytes + SMALL_CELL_BYTES) {
                     share.account(key.add(page.shortenedTo(part, share.memory.editor.names)));
                 }
             }

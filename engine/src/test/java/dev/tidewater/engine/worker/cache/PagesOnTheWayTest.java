@@ -115,6 +115,18 @@ class PagesOnTheWayTest {
     }
 
     @Test
+    void aSmallCacheGivesUpTheEntriesThatMetersHaveWalkedPastAndKeepsWhatTheyNeed() {
+        Meters meters = new Meters(KEYS, 1_400);
+        for (int quarter = 0; quarter < 24; quarter++) {
+            meters.misses = 0;
+            meters.passQuarterHour(6);
+        }
+
+        assertThat(meters.bytesEach()).isLessThan(1_420);
+        assertThat(meters.misses).isLessThan(KEYS / 5);
+    }
+
+    @Test
     void keysThatHaveStoppedLoseTheirPagesInTheEnd() {
         missesOfStep(0);
 
