@@ -41,7 +41,7 @@ The first column was 7.6, 5.1, 2.0, 0.3 and 3.8 for saving, restoring, a brief, 
 | the rest of a key, after its brief | 4.2 (4.8) | 2.6 (0.9) | |
 
 **So a restore is three times as fast, and not the prototype's fifty.** A third of what is left is reading and decompressing blocks, and most of the rest is walking seven runs side by side.
-We guessed that an export from a flat key would take 1 µs. It takes over 2, spread over cutting cells, packing bounds and waiting for main memory. Touching 32 slots' keys together gave about 0.4 of it back.
+We guessed that an export from a flat key would take 1 µs. It takes over 2, spread over cutting cells, packing bounds and waiting for main memory. The keys of 32 slots are now touched together first, which was not timed alone.
 
 One run of `bench/lost-disk` with 30,000 meters restored both its ranges from shards, and all 240,303 answers were right. It is too small to show the gain.
 
