@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.wire.MalformedException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -113,6 +114,13 @@ public final class RpcEndpoint implements Network.Listener {
     /** May be called on any thread. */
     public void send(Address peer, Message.Notice notice) {
         network.send(peer, Lane.URGENT, Message.FORMAT.encode(notice));
+    }
+
+    public void sendToAll(Collection<Address> peers, Message.Notice notice) {
+        if (!peers.isEmpty()) {
+            byte[] message = Message.FORMAT.encode(notice);
+            peers.forEach(peer -> network.send(peer, Lane.URGENT, message));
+        }
     }
 
     /** Answers exactly once. {@link Result.Fault#REFUSED} means that the peer declined. */

@@ -3,6 +3,7 @@ package dev.tidewater.engine.controller.membership;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
+import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.StandbyHeartbeats;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Network;
@@ -15,15 +16,23 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.problem.StoreProblem;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** What a leader has heard from each open term. None of it is logged: a new leader hears it again. */
 public final class HeartbeatTracker {
     /** One term. */
     static final class Presence {
+        final Term term;
         long deadlineNanos;
         long heardNanos;
         int disconnects;
@@ -88,21 +97,42 @@ public final class HeartbeatTracker {
 
         boolean onProbation;
         boolean hasRecord;
-        boolean beingReplaced;
+
+        /** Whether its last report shows a commit or a release that is stuck. */
+        boolean stalled;
 
         /** Whether its worker has asked for another term since it was last heard. */
         boolean abandoned;
 
         private long firstHeardNanos = Long.MAX_VALUE;
         private long serial;
+        private long reportSerial;
         /** When it would have been silent for too long, had it not said that it is busy. */
         private long reportDeadlineNanos = Long.MAX_VALUE;
 
         private long reportedVersion;
         private Optional<Report> report = Optional.empty();
 
+        Presence(Term term) {
+            this.term = term;
+        }
+
         Optional<Report> report() {
             return report;
+        }
+
+        boolean isOverdue(long nowNanos) {
+            return Math.min(deadlineNanos, reportDeadlineNanos) <= nowNanos;
+        }
+
+        /** For one that is alive. */
+        boolean isResponsive(long nowNanos) {
+            return firstHeardNanos != Long.MAX_VALUE && !isOverdue(nowNanos);
+        }
+
+        /** Whether it has missed two heartbeats. */
+        boolean isQuiet(long nowNanos) {
+            return nowNanos - heardNanos >= timeoutNanos / 3;
         }
     }
 
@@ -111,6 +141,13 @@ public final class HeartbeatTracker {
     private final Reachability inputs;
     private final Map<Term, Presence> presences = new HashMap<>();
 
+    /** Those of the members that it has not given up on, oldest first. */
+    private final Map<Term, Presence> alive = new LinkedHashMap<>();
+
+    private final Set<Term> beingReplaced = new HashSet<>();
+    private final List<ReportWatch> watches = new ArrayList<>();
+    private long givenUp;
+
     public HeartbeatTracker(LeaderContext context, StandbyHeartbeats overheard) {
         this.overheard = overheard;
         this.context = context;
@@ -118,11 +155,38 @@ public final class HeartbeatTracker {
                 context.ports().loop(),
                 context.settings().failureTimeout(),
                 context.ports().log()::estimateExtent);
+        context.state().members().forEach(member -> alive.put(member.term(), of(member.term())));
+    }
+
+    /** Must be called before the first heartbeat. */
+    public ReportWatch watch(Predicate<Report> condition) {
+        watches.add(new ReportWatch(condition));
+        return watches.getLast();
+    }
+
+    public ReportWatch watchRanges(Predicate<RangeStatus> condition) {
+        return watch(report -> {
+            for (RangeStatus range : report.ranges()) {
+                if (condition.test(range)) {
+                    return true;
+                }
+            }
+            return false;
+        });
+    }
+
+    /** For a walk that looks only at the members' roles, the epochs, and who is alive. */
+    public <T> Memo<T> whileRosterStands(Supplier<T> walk) {
+        return new Memo<>(() -> context.state().rosterChanges() + givenUp, walk);
+    }
+
+    Collection<Presence> alive() {
+        return alive.values();
     }
 
     Presence of(Term term) {
         return presences.computeIfAbsent(term, it -> {
-            Presence presence = new Presence();
+            Presence presence = new Presence(term);
             presence.timeoutNanos = timeoutNanosFor(
                     context.state().findMember(term).map(Member::timeoutMillis).orElse(0L));
             presence.faultChangedNanos = context.nanos();
@@ -140,6 +204,7 @@ public final class HeartbeatTracker {
     /** Is called before the term is a member. */
     void onAdmitted(Term term, long timeoutMillis) {
         Presence presence = of(term);
+        alive.put(term, presence);
         presence.untold = true;
         presence.starting = true;
         presence.timeoutNanos = timeoutNanosFor(timeoutMillis);
@@ -153,35 +218,60 @@ public final class HeartbeatTracker {
 
     /** Takes a heartbeat unless it is out of date. A report from before the logged recovery point would hide spans. */
     public boolean accept(Member member, Message.Heartbeat heartbeat) {
+        Report report = heartbeat.report();
         Presence presence = of(member.term());
-        if (presence.failed) {
-            presence.ignoredUntilNanos = context.nanos() + presence.timeoutNanos;
+        if (!isHeeded(presence, heartbeat.serial())
+                || report.recoveryPoint().commit() < member.recoveryPoint().commit()) {
             return false;
         }
-        if (heartbeat.serial() <= presence.serial
-                || heartbeat.report().recoveryPoint().commit()
-                        < member.recoveryPoint().commit()) {
-            return false;
-        }
-        presence.serial = heartbeat.serial();
+        presence.reportSerial = heartbeat.serial();
         presence.reportedVersion = heartbeat.version();
-        Optional<String> fault = faultIn(heartbeat.report());
+        Optional<String> fault = faultIn(report);
         if (presence.fault.isPresent() != fault.isPresent()) {
             presence.faultChangedNanos = context.nanos();
         }
         presence.fault = fault;
         presence.firstHeardNanos = Math.min(presence.firstHeardNanos, context.nanos());
-        presence.report = Optional.of(heartbeat.report());
+        presence.report = Optional.of(report);
+        presence.stalled = isStalled(report);
+        for (ReportWatch watch : watches) {
+            watch.onReport(member.term(), report);
+        }
         // What it says to a new leader at first is about the time before.
         presence.unanswered =
                 heartbeat.unanswered() && context.nanos() - presence.firstHeardNanos > presence.timeoutNanos;
+        hear(presence, heartbeat.serial());
+        return true;
+    }
+
+    /** A pulse counts only if this leader has the report that it stands on. The worker, left unanswered, soon sends another. */
+    public Optional<Report> acceptPulse(Member member, Message.Pulse pulse) {
+        Presence presence = of(member.term());
+        if (!isHeeded(presence, pulse.serial())
+                || presence.report.isEmpty()
+                || pulse.reportSerial() != presence.reportSerial) {
+            return Optional.empty();
+        }
+        presence.unanswered = false;
+        hear(presence, pulse.serial());
+        return presence.report;
+    }
+
+    private boolean isHeeded(Presence presence, long serial) {
+        if (presence.failed) {
+            presence.ignoredUntilNanos = context.nanos() + presence.timeoutNanos;
+        }
+        return !presence.failed && serial > presence.serial;
+    }
+
+    private void hear(Presence presence, long serial) {
+        presence.serial = serial;
         presence.deadlineNanos = context.nanos() + presence.timeoutNanos;
         presence.reportDeadlineNanos = Long.MAX_VALUE;
         presence.heardNanos = context.nanos();
         presence.disconnects = 0;
         presence.abandoned = false;
         presence.starting = false;
-        return true;
     }
 
     /** An input that this leader cannot reach either is no fault of the worker's. */
@@ -211,6 +301,8 @@ public final class HeartbeatTracker {
     public RecoveryPoint giveUpOn(Member member) {
         Presence presence = of(member.term());
         presence.failed = true;
+        alive.remove(member.term());
+        givenUp++;
         presence.countsDisconnectsUntilNanos = Math.min(
                 presence.countsDisconnectsUntilNanos,
                 context.nanos() + context.settings().tickInterval().toNanos());
@@ -230,10 +322,13 @@ public final class HeartbeatTracker {
 
     public void forget(Term term) {
         presences.remove(term);
+        alive.remove(term);
+        beingReplaced.remove(term);
+        watches.forEach(watch -> watch.forget(term));
     }
 
     public boolean isAlive(Term term) {
-        return context.state().findMember(term).isPresent() && !of(term).failed;
+        return alive.containsKey(term);
     }
 
     /** Whether it is alive and may be given new epochs. A term of a former graph would begin them by a topology that is out of date. */
@@ -243,7 +338,8 @@ public final class HeartbeatTracker {
 
     /** Whether it has reported, and goes on doing so. */
     public boolean isResponsive(Term term) {
-        return isAlive(term) && of(term).report.isPresent() && !isOverdue(term);
+        Presence presence = alive.get(term);
+        return presence != null && presence.isResponsive(context.nanos());
     }
 
     /**
@@ -273,7 +369,19 @@ public final class HeartbeatTracker {
 
     /** Whether it is slow, and is to hand its ranges to a spare. It then becomes a spare itself, and does not exit. */
     public boolean isBeingReplaced(Term term) {
-        return of(term).beingReplaced;
+        return beingReplaced.contains(term);
+    }
+
+    public boolean isAnyBeingReplaced() {
+        return !beingReplaced.isEmpty();
+    }
+
+    void setBeingReplaced(Term term, boolean replaced) {
+        if (replaced) {
+            beingReplaced.add(term);
+        } else {
+            beingReplaced.remove(term);
+        }
     }
 
     /** Whether it is too soon to say if it can commit. */
@@ -313,7 +421,7 @@ public final class HeartbeatTracker {
 
     /** Whether its next heartbeat should have come by now. */
     public boolean isOverdue(Term term) {
-        return Math.min(of(term).deadlineNanos, of(term).reportDeadlineNanos) <= context.nanos();
+        return of(term).isOverdue(context.nanos());
     }
 
     /** Whether nothing has been heard from it for too long, not even that it is busy. */
@@ -332,9 +440,12 @@ public final class HeartbeatTracker {
 
     /** Whether the store lacks so many of its changes that a new owner of its ranges would stand still until it had saved them. */
     public boolean hasStoreBacklog(Term term) {
-        return reportOf(term).stream()
-                .flatMap(report -> report.problems().stream())
-                .anyMatch(problem -> problem.is(StoreProblem.STORE_BACKLOG));
+        return reportOf(term).filter(HeartbeatTracker::showsStoreBacklog).isPresent();
+    }
+
+    public static boolean showsStoreBacklog(Report report) {
+        return !report.problems().isEmpty()
+                && report.problems().stream().anyMatch(problem -> problem.is(StoreProblem.STORE_BACKLOG));
     }
 
     public boolean hasWrongStore(Term term) {
