@@ -116,6 +116,7 @@
 - [Savepoints](decisions/savepoints.md)
 - [What grows with the fleet](decisions/scale.md)
 - [Scaling on Kubernetes](decisions/scaling-on-kubernetes.md)
+- [Scans of a state](decisions/scans.md)
 - [Asking a schema registry](decisions/schema-registries.md)
 - [Verdicts on unknown schemas](decisions/schema-verdicts.md)
 - [Shards: what a key costs to keep, save and restore](decisions/shards.md)
