@@ -2,6 +2,7 @@ package dev.tidewater.engine.storage.sst;
 
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.CellNames;
+import dev.tidewater.engine.storage.cell.Groups;
 import dev.tidewater.engine.storage.sst.BlockIndex.Parts;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -103,6 +104,13 @@ final class SstScan extends CellSource {
         }
     }
 
+    /** Stands on its first group, unless it has ended. */
+    static SstScan of(SstReader reader, int age) throws IOException {
+        SstScan scan = new SstScan(reader, age, () -> false);
+        scan.advance();
+        return scan;
+    }
+
     static void merge(List<SstReader> newestFirst, SstWriter out, BooleanSupplier cancelled) throws IOException {
         Keys keys = new Keys(newestFirst, cancelled);
         for (Key key = keys.next(); key != null; key = keys.next()) {
@@ -122,6 +130,19 @@ final class SstScan extends CellSource {
     boolean nextGroup() throws IOException {
         advance();
         return isOnItsKey();
+    }
+
+    /** Passes the keys before that of another cursor, and returns whether it then stands on a group of that key. */
+    boolean skipTo(Groups other) throws IOException {
+        int order = 1;
+        while (!ended && (order = Key.compare(group, other)) < 0) {
+            advance();
+        }
+        return !ended && order == 0;
+    }
+
+    boolean hasEnded() {
+        return ended;
     }
 
     private boolean isOnItsKey() {
@@ -148,7 +169,7 @@ final class SstScan extends CellSource {
         return new Parts(Math.max(parts.from(), first), parts.until());
     }
 
-    private void advance() throws IOException {
+    void advance() throws IOException {
         do {
             while (group.next()) {
                 if (slice.contains(group.hash())) {
