@@ -156,6 +156,9 @@ public enum Feature {
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),
 
+    /** A new owner asks for the briefs of the keys that its input names. An older build would drop that request. */
+    BRIEFS_ON_DEMAND(3),
+
     /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
     SAVED_TIMER_SKIPS(3),
 

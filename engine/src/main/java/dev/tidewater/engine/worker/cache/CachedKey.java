@@ -89,6 +89,11 @@ public final class CachedKey implements KeyHandle {
     }
 
     @Override
+    public boolean isLoading() {
+        return loads != null;
+    }
+
+    @Override
     public @Nullable Unencoded<?> held() {
         return held;
     }

@@ -81,6 +81,12 @@ public final class RangeCache implements StateBackend {
     }
 
     @Override
+    public boolean lacks(int hash, byte[] bytes, int offset, int length) {
+        CachedKey key = table.find(hash, bytes, offset, length);
+        return key == null || (key.packed == null && key.isCold());
+    }
+
+    @Override
     public void apply(KeyHandle handle, WriteSet writes, long commit) {
         CachedKey key = own(handle);
         if (commit < lastCommit || writes.unencoded() != null) {
@@ -99,31 +105,52 @@ public final class RangeCache implements StateBackend {
     }
 
     @Override
-    public void loadTogether(KeyHandle handle, List<PageQuery> queries, Runnable then) {
+    public void loadKey(KeyHandle handle, List<PageQuery> likely, Runnable then) {
         CachedKey key = own(handle);
+        if (key.loads == null && share.source.mayHaveBrief(key.hash)) {
+            PageQuery first = likely.getFirst().withKey(key.key);
+            PageLoad load = newLoad(key, first);
+            load.wantsBrief = true;
+            start(key, load, readAhead.extend(key.hash, first));
+        }
+        if (key.loads == null || !key.loads.getFirst().wantsBrief) {
+            loadTogether(key, likely, then);
+            return;
+        }
+        key.loads.getFirst().waiters.add(_ -> {
+            if (key.isCold()) {
+                loadTogether(key, likely, then);
+            } else {
+                then.run();
+            }
+        });
+    }
+
+    private void loadTogether(CachedKey key, List<PageQuery> likely, Runnable then) {
         boolean isLoading = key.loads != null;
-        int[] left = {queries.size()};
+        int[] left = {likely.size()};
         Consumer<Loaded> count = _ -> {
             if (--left[0] == 0) {
                 then.run();
             }
         };
-        for (PageQuery query : queries) {
+        for (PageQuery ofAnyKey : likely) {
+            PageQuery query = ofAnyKey.withKey(key.key);
             joinOrStart(isLoading ? loadToJoin(key, query) : null, key, query, true, count);
         }
     }
 
+    private PageLoad newLoad(CachedKey key, PageQuery query) {
+        // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
+        return new PageLoad(query, hasEvictedWrites(key.hash) ? evictor.snapshotThrough() : 0);
+    }
+
     private void joinOrStart(
             @Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<Loaded> then) {
-        PageLoad load = joined;
-        boolean isNew = load == null;
-        if (load == null) {
-            // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
-            load = new PageLoad(query, hasEvictedWrites(key.hash) ? evictor.snapshotThrough() : 0);
-        }
-        load.mustCache |= mustCache;
+        PageLoad load = joined == null ? newLoad(key, query) : joined;
+load.mustCache |= mustCache;
         load.waiters.add(then);
-        if (isNew) {
+        if (joined == null) {
             start(key, load, readAhead.extend(key.hash, query));
         }
     }
@@ -286,6 +313,12 @@ public final class RangeCache implements StateBackend {
         return slot < table.capacity() ? slot : -1;
     }
 
+    @Override
+    public @Nullable PackedKey briefOf(byte[] bytes, int maxBytes) {
+        CachedKey key = table.find(Keys.hash(bytes), bytes, 0, bytes.length);
+        return key == null ? null : export(key, maxBytes, WorkingSetPart.BRIEF);
+    }
+
     private @Nullable PackedKey export(CachedKey key, int maxBytes, WorkingSetPart part) {
         if (key.packed != null) {
             return new PackedKey(key.key, key.packed);
@@ -366,11 +399,11 @@ public final class RangeCache implements StateBackend {
             return null;
         }
         for (PageLoad load : key.loads) {
-            if (key.pageCount() == 0 || load.startsLike(query)) {
-                return load;
-            }
-        }
-        return null;
+            if (load.startsLike(query)) {
+ return load;
+ }
+ }
+ return key.pageCount() == 0 ? key.loads.getFirst() : null;
     }
 
     private void start(CachedKey key, PageLoad load, PageQuery query) {
@@ -380,21 +413,31 @@ public final class RangeCache implements StateBackend {
         }
         key.loads.add(load);
         loadsInFlight++;
-        share.source.load(query, key.hash, firstTouch, pages -> {
+        Consumer<List<Page>> onLoaded = pages -> {
             loadsInFlight--;
             if (isClosed()) {
                 return;
             }
-            LoadedPages loaded = take(key, load, query, pages);
+            LoadedPages loaded = load.wantsBrief ? takeBrief(key, pages) : take(key, load.mustCache, query, pages);
             List<PageLoad> loads = Objects.requireNonNull(key.loads);
             loads.remove(load);
             key.loads = loads.isEmpty() ? null : loads;
             load.waiters.forEach(waiter -> waiter.accept(loaded));
-        });
+        };
+        if (load.wantsBrief) {
+            share.source.loadBrief(query, key.hash, onLoaded);
+        } else {
+            share.source.load(query, key.hash, firstTouch, onLoaded);
+        }
+    }
+
+    private LoadedPages takeBrief(CachedKey key, List<Page> pages) {
+        inherit(key, pages);
+        return LoadedPages.NONE;
     }
 
     /** @param pages the answer as an unbroken row, and then perhaps other pages of the key */
-    private LoadedPages take(CachedKey key, PageLoad load, PageQuery query, List<Page> pages) {
+    private LoadedPages take(CachedKey key, boolean mustCache, PageQuery query, List<Page> pages) {
         int row = 0;
         int bytes = 0;
         do {
@@ -404,7 +447,7 @@ public final class RangeCache implements StateBackend {
         // It rises at once and falls slowly, since too low a guess costs memory and too high a one only a little time.
         usualLoadBytes = Math.max(usualLoadBytes + (bytes - usualLoadBytes) / 16, bytes / 2 + 1);
         boolean keep =
-                readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes, memory.isNearlyFull()) || load.mustCache;
+                readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes, memory.isNearlyFull()) || mustCache;
         loadedBytes += keep ? bytes : 0;
         List<CachedPage> pieces = new ArrayList<>(2);
         for (Page page : pages.subList(0, row)) {

@@ -53,7 +53,9 @@ public final class InputQueue implements RangeInput {
         Watermark @Nullable [] ofPartition;
 
         int taken;
-        int seen;
+
+        private int seenForCalls;
+private int seenForKeys;
 
         Share(
                 InputBatch batch,
@@ -72,6 +74,21 @@ public final class InputQueue implements RangeInput {
 
         long offsetOf(int record) {
             return batch.records().offsets()[indices[record]];
+        }
+
+        
+
+        int see(Seeker seeker) {
+            int next = nextUnseen(seeker);
+            switch (seeker) {
+                case CALLS -> seenForCalls = next + 1;
+                case KEYS -> seenForKeys = next + 1;
+            }
+            return next;
+        }
+
+        int nextUnseen(Seeker seeker) {
+            return Math.max(taken, seeker == Seeker.CALLS ? seenForCalls : seenForKeys);
         }
 
         /** The watermark after one of them, unless it is known not to raise that. */
@@ -481,14 +498,13 @@ public final class InputQueue implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
+    public void lookAhead(Seeker seeker, Predicate<InputBatch> isReady, Lookout lookout) {
         for (Share share : shares) {
-            share.seen = Math.max(share.seen, share.taken);
-            if (share.seen < share.count && !isReady.test(share.batch)) {
+            if (share.nextUnseen(seeker) < share.count && !isReady.test(share.batch)) {
                 return;
             }
-            while (share.seen < share.count) {
-                int next = share.seen++;
+            while (share.nextUnseen(seeker) < share.count) {
+ int next = share.see(seeker);
                 Watermark watermark = share.before == null ? readWatermark : share.before[next];
                 int index = share.indices[next];
                 if (!lookout.see(

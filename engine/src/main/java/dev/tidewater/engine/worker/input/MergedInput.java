@@ -243,15 +243,14 @@ public final class MergedInput implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
+    public void lookAhead(Seeker seeker, Predicate<InputBatch> isReady, Lookout lookout) {
         for (Turn turn : turns) {
             InputQueue.Share share = turn.share;
-            share.seen = Math.max(share.seen, share.taken);
-            if (share.seen < turn.until && !isReady.test(share.batch)) {
+            if (share.nextUnseen(seeker) < turn.until && !isReady.test(share.batch)) {
                 return;
             }
-            while (share.seen < turn.until) {
-                int next = share.seen++;
+            while (share.nextUnseen(seeker) < turn.until) {
+int next = share.see(seeker);
                 if (!lookout.see(
                         share.batch,
                         share.indices[next],

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.migration;
 
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
@@ -41,7 +42,27 @@ public final class RangeState {
         @Override
         public void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then) {
             loadedKeys += firstTouch ? 1 : 0;
-            RangeState.this.load(query, hash, firstTouch, then);
+            RangeState.this.load(query, hash, firstTouch, false, then);
+        }
+
+        /** Once all briefs have come, a key that memory lacks is most likely not in the old owner's either. */
+        @Override
+        public boolean mayHaveBrief(int hash) {
+            return !workingSet.hasBriefs()
+                    && context.term().features().has(Feature.BRIEFS_ON_DEMAND)
+                    && isRemote(hash)
+                    && !mayHaveLocally(hash);
+        }
+
+        @Override
+        public void loadBrief(PageQuery likely, int hash, Consumer<List<Page>> then) {
+            RangeState.this.load(likely, hash, true, true, pages -> {
+                if (!pages.isEmpty()) {
+                    loadedKeys++;
+                    context.term().ports().witness().saw(CoverageMark.BRIEF_FETCHED);
+                }
+                then.accept(pages);
+            });
         }
 
         /** Until the inherited spans have been folded, the runs lack the last writes of earlier owners. */
@@ -362,7 +383,7 @@ public final class RangeState {
         parked.forEach(Runnable::run);
     }
 
-    private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
+    private void load(PageQuery query, int hash, boolean first, boolean wantsBrief, Consumer<List<Page>> then) {
         if (closed) {
             return;
         }
@@ -373,7 +394,7 @@ public final class RangeState {
             }
             then.accept(pages);
         };
-        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
+        boolean isRemote = isRemote(hash);
         if (!local && backend.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
@@ -385,21 +406,25 @@ public final class RangeState {
             }
             RemoteMiss.Fallback fallback =
                     (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
-            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, fallback, loaded);
+            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, wantsBrief, fallback, loaded);
             if (mayHaveLocally(hash)) {
                 readRuns(
                         query,
                         first,
                         () -> true,
                         loaded,
-                        () -> load(query, hash, first, then),
+                        () -> load(query, hash, first, wantsBrief, then),
                         () -> firstTouch.fetch(miss));
             } else {
                 firstTouch.fetch(miss);
             }
         } else {
-            readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, then));
+            readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, wantsBrief, then));
         }
+    }
+
+    private boolean isRemote(int hash) {
+        return sources.hasPredecessorOf(hash) && mayFetch(hash);
     }
 
     private void readRunsOrWait(

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import java.util.List;
@@ -19,6 +20,9 @@ public interface WorkingSet {
             IntUnaryOperator bytesByHash,
             WorkingSetPart part,
             List<PackedKey> out);
+
+    /** One key's {@linkplain WorkingSetPart#BRIEF brief}. Null if memory has none. */
+    @Nullable PackedKey briefOf(byte[] key, int maxBytes);
 
     /** How much it has loaded and kept in all its life, which tells how stale an export has become. */
     long loadedBytes();

@@ -85,7 +85,11 @@ final class PendingCalls {
         return events.isEmpty() && byTimer.isEmpty();
     }
 
-    int timerCount() {
+    int size() {
+ return events.size() + byTimer.size();
+ }
+
+ int timerCount() {
         return byTimer.size();
     }
 
