@@ -1,5 +1,6 @@
 package dev.tidewater.adapters.disk;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -18,6 +19,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
     private static final Duration KEEP_OPEN = Duration.ofMinutes(10);
 
     private final OpenFiles files;
+private final PageCacheReader pageCache;
     private final FileStore fileSystem;
     private final long budgetBytes;
 
@@ -37,14 +39,22 @@ public final class LocalDisk implements Disk, AutoCloseable {
         this.fileSystem = Files.getFileStore(Files.createDirectories(directory));
         this.budgetBytes = budgetBytes;
         files = new OpenFiles(directory, KEEP_OPEN, StandardOpenOption.READ, StandardOpenOption.WRITE);
-        for (String name : list()) {
-            writtenBytes.put(name, lengthOf(name));
+        pageCache = new PageCacheReader(directory, KEEP_OPEN);
+for (String name : list()) {
+ writtenBytes.put(name, lengthOf(name));
         }
     }
 
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
-        return files.read(name, position, length);
+        byte[] bytes = files.read(name, position, length);
+        pageCache.open(name);
+        return bytes;
+    }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        return pageCache.read(name, position, length);
     }
 
     @Override
@@ -56,6 +66,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
     @Override
     public void delete(String name) throws IOException {
         files.delete(name);
+pageCache.forget(name);
         writtenBytes.remove(name);
     }
 
@@ -77,6 +88,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
     @Override
     public void close() {
         files.close();
+pageCache.close();
     }
 
     /** Zero if it has been deleted since it was listed. */

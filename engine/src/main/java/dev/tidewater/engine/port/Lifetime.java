@@ -1,5 +1,6 @@
 package dev.tidewater.engine.port;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -137,8 +138,12 @@ public final class Lifetime {
     private final class ScopedDisk implements Disk {
         @Override
         public byte[] read(String name, long position, int length) throws IOException {
-            return outer.disk().read(name, position, length);
-        }
+            return outer.disk().read(name, position, length); }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        return outer.disk().readIfCached(name, position, length);
+    }
 
         @Override
         public void write(String name, long position, byte[] bytes, int length) throws IOException {

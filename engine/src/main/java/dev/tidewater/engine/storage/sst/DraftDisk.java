@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.sst;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.util.Collections;
@@ -52,7 +53,11 @@ public final class DraftDisk implements Disk {
 
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
-        return disk.read(name, position, length);
+        return disk.read(name, position, length); }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        return disk.readIfCached(name, position, length);
     }
 
     @Override

@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
  * It remembers the last of each, since neighbouring keys lie in the same blocks. It is for one thread at a time.
  */
 final class SstReader {
-    /** Ends a lookup that would have to wait for the store. */
+    /** How much a lookup on the loop may still read, in all its layers together. */
+    static final class Allowance {
+        /** A tenth of a millisecond's work, or two. */
+        private int bytesLeft = 128 << 10;
+
+        private boolean take(int bytes) {
+            bytesLeft -= Math.min(bytes, bytesLeft + 1);
+            return bytesLeft >= 0;
+        }
+    }
+
+    /** Ends a lookup that would have to wait for the store, or on the loop for the disk. */
     static final class NotCached extends RuntimeException {
         NotCached() {
             super(null, null, false, false);
@@ -31,19 +42,24 @@ final class SstReader {
     private final BlockCache cache;
     private final BlockCache entryFilters;
     private final boolean cachedOnly;
+private final @Nullable Allowance onLoop;
     private @Nullable Root knownRoot;
     private @Nullable Index lastIndex;
     private int lastSegment;
     private Extent lastExtent = new Extent(-1, 0);
     private List<Block> lastBlocks = List.of();
 
-    /** @param cachedOnly whether to throw {@link NotCached} rather than read the store */
-    SstReader(SstView layer, Copies copies, BlockCache cache, BlockCache entryFilters, boolean cachedOnly) {
+    /**
+     * @param cachedOnly whether to throw {@link NotCached} rather than read the store
+     * @param onLoop unless it is null, the same goes for any read that could wait, or that this does not allow
+     */
+    SstReader(SstView layer, Copies copies, BlockCache cache, BlockCache entryFilters, boolean cachedOnly, @Nullable Allowance onLoop) {
         this.entryFilters = entryFilters;
         this.layer = layer;
         this.copies = copies;
         this.cache = cache;
-        this.cachedOnly = cachedOnly;
+        this.cachedOnly = cachedOnly || onLoop != null;
+this.onLoop = onLoop;
     }
 
     SstView layer() {
@@ -131,7 +147,7 @@ final class SstReader {
     }
 
     private List<Block> findBlocks(BlockIndex directory, Parts batch, Extent extent) throws IOException {
-        Optional<List<Block>> local = copies.readLocal(layer, extent, bytes -> split(bytes, directory, batch));
+        Optional<List<Block>> local = readLocal(extent, bytes -> split(bytes, directory, batch));
         if (local.isPresent()) {
             return local.get();
         }
@@ -154,8 +170,18 @@ final class SstReader {
 
     private <T> T read(Extent extent, Function<byte[], T> decoder) throws IOException {
         return cachedOnly
-                ? copies.readLocal(layer, extent, decoder).orElseThrow(NotCached::new)
+                ? readLocal(extent, decoder).orElseThrow(NotCached::new)
                 : copies.read(layer, extent, decoder);
+    }
+
+    private <T> Optional<T> readLocal(Extent extent, Function<byte[], T> decoder) {
+        if (onLoop == null) {
+            return copies.readLocal(layer, extent, decoder);
+        }
+        if (!onLoop.take(extent.length())) {
+            throw new NotCached();
+        }
+        return copies.readIfCached(layer, extent, decoder);
     }
 
     private Batch fetch(BlockIndex directory, Parts batch) throws IOException {

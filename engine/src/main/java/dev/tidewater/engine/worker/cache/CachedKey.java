@@ -146,6 +146,10 @@ public final class CachedKey implements KeyHandle {
         return pageCount() > 0 && share.source.isSurelyAbsent(key, name);
     }
 
+    @Nullable LoadedPages loadAtOnce(PageQuery query, boolean mustCache) {
+        return share.loader.loadAtOnce(this, query, mustCache);
+    }
+
     void dropPacked() {
         share.account(-Objects.requireNonNull(packed).length);
         packed = null;

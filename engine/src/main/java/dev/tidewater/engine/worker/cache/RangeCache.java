@@ -56,7 +56,7 @@ public final class RangeCache implements StateBackend {
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
         this.bulkLoads = new BulkLoads(memory);
-        this.share = new CacheShare(memory, source);
+        this.share = new CacheShare(memory, source, this::loadAtOnce);
         this.evictor = new Evictor(table, share);
         this.prefetches = new Prefetches(this, source::isAtHand, source::takePrefetchTurn);
         memory.register(this);
@@ -138,6 +138,16 @@ public final class RangeCache implements StateBackend {
             PageQuery query = ofAnyKey.withKey(key.key);
             joinOrStart(isLoading ? loadToJoin(key, query) : null, key, query, true, count);
         }
+    }
+
+    /** Null if the call must wait. */
+    private @Nullable LoadedPages loadAtOnce(CachedKey key, PageQuery query, boolean mustCache) {
+        if (isClosed() || loadToJoin(key, query) != null) {
+            return null;
+        }
+        PageQuery extended = readAhead.extend(key.hash, query);
+        List<Page> pages = share.source.loadAtOnce(extended, key.hash, key.pageCount() == 0);
+        return pages.isEmpty() ? null : take(key, mustCache, extended, pages);
     }
 
     private PageLoad newLoad(CachedKey key, PageQuery query) {

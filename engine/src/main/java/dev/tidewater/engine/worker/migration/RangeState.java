@@ -45,6 +45,20 @@ public final class RangeState {
             RangeState.this.load(query, hash, firstTouch, false, then);
         }
 
+        @Override
+        public List<Page> loadAtOnce(PageQuery query, int hash, boolean firstTouch) {
+            if (!lineage.isReadable() || !isAtHand(hash)) {
+                return List.of();
+            }
+            List<Page> pages = context.term().localFiles().files().loadAtOnce(lineage.readableState(), query);
+            if (!pages.isEmpty()) {
+                loadedKeys += firstTouch ? 1 : 0;
+                context.term().counters().misses++;
+                context.term().ports().witness().saw(CoverageMark.LOADED_AT_ONCE);
+            }
+            return pages;
+        }
+
         /** Once all briefs have come, a key that memory lacks is most likely not in the old owner's either. */
         @Override
         public boolean mayHaveBrief(int hash) {

@@ -15,6 +15,11 @@ public interface PageSource {
      */
     void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then);
 
+    /** The answer that {@link #load} would give, if that takes little time and no wait. Otherwise it is empty. */
+    default List<Page> loadAtOnce(PageQuery query, int hash, boolean firstTouch) {
+        return List.of();
+    }
+
     /** Whether an earlier owner may have a key in memory, so that {@link #loadBrief} is the quickest way to it. */
     default boolean mayHaveBrief(int hash) {
         return false;

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim.ports;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -41,6 +42,13 @@ public final class SimDisk implements Disk {
             throw new IOException(name + " ends at " + file.length + ", before " + (position + length));
         }
         return Arrays.copyOfRange(file, (int) position, (int) position + length);
+    }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        byte[] file = files.get(name);
+        boolean isCached = file != null && position + length <= file.length && delayNanos == 0 && world.weather().isPageCached();
+        return isCached ? Arrays.copyOfRange(file, (int) position, (int) position + length) : null;
     }
 
     @Override
