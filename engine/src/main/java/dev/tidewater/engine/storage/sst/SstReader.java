@@ -85,7 +85,8 @@ this.onLoop = onLoop;
         SstFile run = layer.run();
         Extent extent = SstFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
-        return cached(place, () -> {
+        Optional<Root> known = cache.peek(place);
+        return known.isPresent() ? known.get() : load(place, () -> {
             Root root = read(extent, this::decodeRoot);
             cache.put(place, root, root.memoryBytes());
             return root;
@@ -109,7 +110,9 @@ this.onLoop = onLoop;
 
     private Index findIndex(Root root, int segment) throws IOException {
         long position = root.indexOf(segment).position();
-        return cached(placeOf(position, Index.class), () -> keep(uncachedIndex(root, segment), position));
+        Place<Index> place = placeOf(position, Index.class);
+        Optional<Index> known = cache.peek(place);
+        return known.isPresent() ? known.get() : load(place, () -> keep(uncachedIndex(root, segment), position));
     }
 
     /** A filter of entries is several times the size of the rest. It is never read for its own sake, and never pushes an index out. */
@@ -151,8 +154,9 @@ this.onLoop = onLoop;
         if (local.isPresent()) {
             return local.get();
         }
-        return cached(placeOf(extent.position(), Batch.class), () -> fetch(directory, batch))
-                .blocks();
+        Place<Batch> place = placeOf(extent.position(), Batch.class);
+        Optional<Batch> known = cache.peek(place);
+        return (known.isPresent() ? known.get() : load(place, () -> fetch(directory, batch))).blocks();
     }
 
     List<Block> uncachedBlocks(BlockIndex directory, Parts parts, int wantedBytes) throws IOException {
@@ -160,12 +164,9 @@ this.onLoop = onLoop;
         return copies.read(layer, extentOf(directory, batch), bytes -> split(bytes, directory, batch));
     }
 
-    private <T> T cached(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
-        if (!cachedOnly) {
-            return cache.get(place, loader);
-        }
-        Optional<T> known = cache.peek(place);
-        return known.isPresent() ? known.get() : loader.load();
+    /** For what the cache lacks. Callers look there first, since to make a loader costs more than the look does. */
+    private <T> T load(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
+        return cachedOnly ? loader.load() : cache.get(place, loader);
     }
 
     private <T> T read(Extent extent, Function<byte[], T> decoder) throws IOException {
