@@ -502,6 +502,7 @@ load.mustCache |= mustCache;
 
     private CachedKey own(KeyHandle handle) {
         if (handle instanceof CachedKey key && key.isIn(share)) {
+            key.requireNotEvicted();
             return key;
         }
         throw new IllegalStateException("a key of one epoch was used with the state of another");

@@ -119,6 +119,7 @@ private long bytesAtOnce;
     @Override
     public void begin(KeyHandle newKey, @Nullable Pins newPins, boolean hot) {
         key = (CachedKey) newKey;
+        key.requireNotEvicted();
         pins = (PinnedPages) newPins;
         lastAbsent = null;
         keyIsHot = hot;
