@@ -1,6 +1,5 @@
 package dev.tidewater.adapters.disk;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.port.Disk;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -13,13 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's files, in a directory that no other process uses. Thread-safe. */
 public final class LocalDisk implements Disk, AutoCloseable {
     private static final Duration KEEP_OPEN = Duration.ofMinutes(10);
 
     private final OpenFiles files;
-private final PageCacheReader pageCache;
+    private final PageCacheReader pageCache;
     private final FileStore fileSystem;
     private final long budgetBytes;
 
@@ -40,8 +40,8 @@ private final PageCacheReader pageCache;
         this.budgetBytes = budgetBytes;
         files = new OpenFiles(directory, KEEP_OPEN, StandardOpenOption.READ, StandardOpenOption.WRITE);
         pageCache = new PageCacheReader(directory, KEEP_OPEN);
-for (String name : list()) {
- writtenBytes.put(name, lengthOf(name));
+        for (String name : list()) {
+            writtenBytes.put(name, lengthOf(name));
         }
     }
 
@@ -66,7 +66,7 @@ for (String name : list()) {
     @Override
     public void delete(String name) throws IOException {
         files.delete(name);
-pageCache.forget(name);
+        pageCache.forget(name);
         writtenBytes.remove(name);
     }
 
@@ -88,7 +88,7 @@ pageCache.forget(name);
     @Override
     public void close() {
         files.close();
-pageCache.close();
+        pageCache.close();
     }
 
     /** Zero if it has been deleted since it was listed. */

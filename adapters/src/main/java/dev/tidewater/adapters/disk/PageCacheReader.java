@@ -25,11 +25,17 @@ import org.jspecify.annotations.Nullable;
  * so this calls {@code preadv2} with {@code RWF_NOWAIT}. On other systems it always refuses. Thread-safe.
  *
  * <p>To open or close a file can wait too. So {@link #read} does neither, and knows only the files that another thread has opened.
+ * Recent kernels also start to read what such a call lacks, which can wait for room in the device's queue. So it first asks
+ * {@code cachestat}, where there is one, whether the pages are there.
  */
 final class PageCacheReader implements AutoCloseable {
     private static final int MAX_OPEN = 2048;
     private static final int MAX_BYTES = 256 << 10;
-    private static final int O_RDONLY_CLOEXEC = 0x80000;
+
+    /** {@code O_RDONLY | O_CLOEXEC | O_NOATIME}. To note the time of a read would be a write. */
+    private static final int OPEN_FLAGS = 0xC0000;
+
+    private static final long SYS_CACHESTAT = 451;
     private static final int RWF_NOWAIT = 8;
     private static final int NONE = -1;
 
@@ -38,6 +44,12 @@ final class PageCacheReader implements AutoCloseable {
     private static final @Nullable MethodHandle CLOSE = function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
     private static final @Nullable MethodHandle PREADV2 =
             function("preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+
+    private static final @Nullable MethodHandle SYSCALL = function(
+            "syscall",
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, ADDRESS, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    private static final long PAGE_BYTES = pageBytes();
 
     private static final class OpenFile {
         /** It is read and changed under the lock, since a number that has been closed is soon another file's. */
@@ -56,6 +68,11 @@ final class PageCacheReader implements AutoCloseable {
     /** A {@code struct iovec}: the buffer's address, and a length. */
     private final MemorySegment vector = Arena.ofAuto().allocate(JAVA_LONG, 2);
 
+    /** A {@code struct cachestat_range}, and a {@code struct cachestat}, which begins with the number of cached pages. */
+    private final MemorySegment range = Arena.ofAuto().allocate(JAVA_LONG, 2);
+
+    private final MemorySegment counts = Arena.ofAuto().allocate(JAVA_LONG, 5);
+
     private volatile boolean closed;
 
     /** @param keepOpen see {@link OpenFiles} */
@@ -73,7 +90,7 @@ final class PageCacheReader implements AutoCloseable {
 
     /** Makes a file known to {@link #read}. It may block. The name must be one that {@link OpenFiles} has accepted. */
     void open(String name) {
-        if (OPEN == null || CLOSE == null || PREADV2 == null) {
+        if (OPEN == null || CLOSE == null || PREADV2 == null || SYSCALL == null || PAGE_BYTES == 0) {
             return;
         }
         files.asMap().computeIfAbsent(name, _ -> openFile(directory.resolve(name)));
@@ -84,13 +101,16 @@ final class PageCacheReader implements AutoCloseable {
 
     /** Null unless it has all of those bytes at once. */
     byte @Nullable [] read(String name, long position, int length) {
-        // An ordinary look-up may tidy the cache, and so close files. A negative position would mean the descriptor's own.
+        // An ordinary look-up may tidy the cache, and so close files. A negative position would mean the descriptor's
+        // own.
         OpenFile file = files.policy().getIfPresentQuietly(name);
-        if (file == null || position < 0 || length < 0 || length > MAX_BYTES || !lock.tryLock()) {
+        if (file == null || position < 0 || length <= 0 || length > MAX_BYTES || !lock.tryLock()) {
             return null;
         }
         try {
-            if (file.descriptor == NONE || readIntoBuffer(file.descriptor, position, length) != length) {
+            if (file.descriptor == NONE
+                    || lacksPages(file.descriptor, position, length)
+                    || readIntoBuffer(file.descriptor, position, length) != length) {
                 return null;
             }
             byte[] bytes = new byte[length];
@@ -112,6 +132,20 @@ final class PageCacheReader implements AutoCloseable {
         files.invalidateAll();
     }
 
+    /** False if the kernel does not say. */
+    private boolean lacksPages(int descriptor, long position, int length) {
+        range.setAtIndex(JAVA_LONG, 0, position);
+        range.setAtIndex(JAVA_LONG, 1, length);
+        long pages = (position + length - 1) / PAGE_BYTES - position / PAGE_BYTES + 1;
+        try {
+            long status = (long)
+                    Objects.requireNonNull(SYSCALL).invokeExact(SYS_CACHESTAT, (long) descriptor, range, counts, 0L);
+            return status == 0 && counts.getAtIndex(JAVA_LONG, 0) < pages;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call cachestat", e);
+        }
+    }
+
     private long readIntoBuffer(int descriptor, long position, int length) {
         vector.setAtIndex(JAVA_LONG, 1, length);
         try {
@@ -124,7 +158,8 @@ final class PageCacheReader implements AutoCloseable {
     /** Returns null for a file that cannot be opened, so that nothing is remembered of it. */
     private static @Nullable OpenFile openFile(Path path) {
         try (Arena arena = Arena.ofConfined()) {
-            int descriptor = (int) Objects.requireNonNull(OPEN).invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+            int descriptor =
+                    (int) Objects.requireNonNull(OPEN).invokeExact(arena.allocateFrom(path.toString()), OPEN_FLAGS);
             return descriptor < 0 ? null : new OpenFile(descriptor);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call open", e);
@@ -147,14 +182,26 @@ final class PageCacheReader implements AutoCloseable {
         }
     }
 
+    private static long pageBytes() {
+        MethodHandle getPageSize = function("getpagesize", FunctionDescriptor.of(JAVA_INT));
+        try {
+            return getPageSize == null ? 0 : (int) getPageSize.invokeExact();
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call getpagesize", e);
+        }
+    }
+
     @SuppressWarnings("restricted")
-    private static @Nullable MethodHandle function(String name, FunctionDescriptor type) {
+    private static @Nullable MethodHandle function(String name, FunctionDescriptor type, Linker.Option... options) {
         if (!"Linux".equals(System.getProperty("os.name")) || ADDRESS.byteSize() != Long.BYTES) {
             return null;
         }
         try {
             Linker linker = Linker.nativeLinker();
-            return linker.defaultLookup().find(name).map(address -> linker.downcallHandle(address, type)).orElse(null);
+            return linker.defaultLookup()
+                    .find(name)
+                    .map(address -> linker.downcallHandle(address, type, options))
+                    .orElse(null);
         } catch (IllegalCallerException | UnsupportedOperationException noNativeAccess) {
             return null;
         }

@@ -21,7 +21,9 @@ class PageCacheReaderTest {
 
     @BeforeEach
     void writeAFile(@TempDir Path directory) throws IOException {
-        assumeThat(Files.getFileStore(directory).type()).as("a file system with RWF_NOWAIT").isIn("ext4", "xfs", "btrfs");
+        assumeThat(Files.getFileStore(directory).type())
+                .as("a file system with RWF_NOWAIT")
+                .isIn("ext4", "xfs", "btrfs");
         disk = new LocalDisk(directory);
         disk.write("run", 0, BYTES, BYTES.length);
     }

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.port;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's own files. They are only a cache: nothing is synced, and nothing is trusted without its checksum. */
 public interface Disk {

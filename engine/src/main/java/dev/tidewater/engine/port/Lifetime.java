@@ -1,6 +1,5 @@
 package dev.tidewater.engine.port;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ports that fall silent when the thing using them ends. A fenced term or controller is dropped whole, so none of its
@@ -138,12 +138,13 @@ public final class Lifetime {
     private final class ScopedDisk implements Disk {
         @Override
         public byte[] read(String name, long position, int length) throws IOException {
-            return outer.disk().read(name, position, length); }
+            return outer.disk().read(name, position, length);
+        }
 
-    @Override
-    public byte @Nullable [] readIfCached(String name, long position, int length) {
-        return outer.disk().readIfCached(name, position, length);
-    }
+        @Override
+        public byte @Nullable [] readIfCached(String name, long position, int length) {
+            return outer.disk().readIfCached(name, position, length);
+        }
 
         @Override
         public void write(String name, long position, byte[] bytes, int length) throws IOException {

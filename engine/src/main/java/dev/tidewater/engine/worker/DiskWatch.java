@@ -91,7 +91,8 @@ final class DiskWatch implements Disk {
         if (lastRead == null) {
             lastRead = new Place(name, position);
         }
-        return disk.read(name, position, length); }
+        return disk.read(name, position, length);
+    }
 
     @Override
     public byte @Nullable [] readIfCached(String name, long position, int length) {

@@ -155,7 +155,8 @@ final class WorkerDirectory implements Disk, AutoCloseable {
 
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
-        return disk.read(name, position, length); }
+        return disk.read(name, position, length);
+    }
 
     @Override
     public byte @Nullable [] readIfCached(String name, long position, int length) {

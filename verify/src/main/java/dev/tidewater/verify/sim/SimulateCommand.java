@@ -125,7 +125,8 @@ public final class SimulateCommand implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "--fleet needs at least 2 workers, and has no --trace");
         }
         if (fleet == null && (steps != null || charge || files != 0 || rekeyed != null)) {
-            throw new ParameterException(spec.commandLine(), "only --fleet has --steps, --charge, --files and --rekeyed");
+            throw new ParameterException(
+                    spec.commandLine(), "only --fleet has --steps, --charge, --files and --rekeyed");
         }
         if (rate != null && (rekeyed == null || rate < 1)) {
             throw new ParameterException(spec.commandLine(), "--rate must be at least 1, and needs --rekeyed");

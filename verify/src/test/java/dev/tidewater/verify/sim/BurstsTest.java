@@ -109,7 +109,7 @@ class BurstsTest extends StagedMaps {
         millisUntilAnswered();
 
         // The first event comes in a read of its own.
-assertThat(loadsByAnswer).containsExactly(2, 2 * 19);
+        assertThat(loadsByAnswer).containsExactly(2, 2 * 19);
     }
 
     private void sendBursts(int keys, int entries) {

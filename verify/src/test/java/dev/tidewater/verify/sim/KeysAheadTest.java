@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Response;
-
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,8 +12,8 @@ class KeysAheadTest extends StagedMaps {
     private static final int KEYS = 220;
     private static final int SAMPLES = 20;
 
-/** The first of some events that are sent together comes in a read of its own. */
-private static final int READS = 2;
+    /** The first of some events that are sent together comes in a read of its own. */
+    private static final int READS = 2;
 
     KeysAheadTest() {
         super(Sizes.transferring(100_000));

@@ -24,7 +24,8 @@ class ReadsOnTheLoopTest extends StagedMaps {
         }
         millisUntilAnswered();
 
-        assertThat(world.coverage().count(CoverageMark.LOADED_AT_ONCE) - loadsBefore).isGreaterThanOrEqualTo(20);
+        assertThat(world.coverage().count(CoverageMark.LOADED_AT_ONCE) - loadsBefore)
+                .isGreaterThanOrEqualTo(20);
         assertThat(world.coverage().count(CoverageMark.CALL_PARKED)).isEqualTo(parkedBefore);
     }
 

@@ -1,10 +1,10 @@
 package dev.tidewater.engine.storage.cell;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.MalformedException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A reusable cursor over encoded cells. It starts before the first. */
@@ -173,7 +173,9 @@ public final class CellReader {
                 matched = next;
             }
             length = common + suffix;
-            at = suffix == 1 ? endOfNeighbours(bytes, at, end - at, limit, lastByteBound(common, matched, target)) : end;
+            at = suffix == 1
+                    ? endOfNeighbours(bytes, at, end - at, limit, lastByteBound(common, matched, target))
+                    : end;
         }
         if (at > start) {
             if (name.length < length) {
@@ -267,9 +269,9 @@ public final class CellReader {
         byte suffix = bytes[first + 1];
         byte size = bytes[first + 2 + suffix];
         int stride = 2 + suffix + size;
-if (suffix == 1) {
-return endOfNeighbours(bytes, first, stride, limit, ANY_BYTE) - stride;
-}
+        if (suffix == 1) {
+            return endOfNeighbours(bytes, first, stride, limit, ANY_BYTE) - stride;
+        }
         int next = first + stride;
         while (next + stride <= limit
                 && bytes[next] == common

@@ -104,11 +104,11 @@ final class LayeredRead {
             if (layer.layer().run().family() != ColumnFamily.ENTRIES) {
                 continue;
             }
-            
+
             if (layer.layer().slice().contains(hash)
                     && CellNames.compare(layer.root().names().ceiling(RangeDeletions.START), RangeDeletions.END) < 0) {
                 Lookup lookup = Lookup.of(new PageQuery(key, RangeDeletions.START, RangeDeletions.END, 1));
-KeyScan scan = new KeyScan(layer, age, lookup);
+                KeyScan scan = new KeyScan(layer, age, lookup);
                 for (boolean more = scan.seek(); more && RangeDeletions.isOne(scan.cell); more = scan.nextCell()) {
                     deletions.add(scan.cell, age);
                 }

@@ -42,7 +42,7 @@ final class SstReader {
     private final BlockCache cache;
     private final BlockCache entryFilters;
     private final boolean cachedOnly;
-private final @Nullable Allowance onLoop;
+    private final @Nullable Allowance onLoop;
     private @Nullable Root knownRoot;
     private @Nullable Index lastIndex;
     private int lastSegment;
@@ -53,13 +53,19 @@ private final @Nullable Allowance onLoop;
      * @param cachedOnly whether to throw {@link NotCached} rather than read the store
      * @param onLoop unless it is null, the same goes for any read that could wait, or that this does not allow
      */
-    SstReader(SstView layer, Copies copies, BlockCache cache, BlockCache entryFilters, boolean cachedOnly, @Nullable Allowance onLoop) {
+    SstReader(
+            SstView layer,
+            Copies copies,
+            BlockCache cache,
+            BlockCache entryFilters,
+            boolean cachedOnly,
+            @Nullable Allowance onLoop) {
         this.entryFilters = entryFilters;
         this.layer = layer;
         this.copies = copies;
         this.cache = cache;
         this.cachedOnly = cachedOnly || onLoop != null;
-this.onLoop = onLoop;
+        this.onLoop = onLoop;
     }
 
     SstView layer() {
@@ -86,11 +92,13 @@ this.onLoop = onLoop;
         Extent extent = SstFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
         Optional<Root> known = cache.peek(place);
-        return known.isPresent() ? known.get() : load(place, () -> {
-            Root root = read(extent, this::decodeRoot);
-            cache.put(place, root, root.memoryBytes());
-            return root;
-        });
+        return known.isPresent()
+                ? known.get()
+                : load(place, () -> {
+                    Root root = read(extent, this::decodeRoot);
+                    cache.put(place, root, root.memoryBytes());
+                    return root;
+                });
     }
 
     /** A root that comes from the store brings the indexes along, if it can. */

@@ -161,7 +161,8 @@ public final class CachedKey implements KeyHandle {
         return pageCount() > 0 && share.source.isSurelyAbsent(key, name);
     }
 
-    @Nullable LoadedPages loadAtOnce(PageQuery query, boolean mustCache) {
+    @Nullable
+    LoadedPages loadAtOnce(PageQuery query, boolean mustCache) {
         return share.loader.loadAtOnce(this, query, mustCache);
     }
 

@@ -158,7 +158,7 @@ public final class RangeCache implements StateBackend {
     private void joinOrStart(
             @Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<Loaded> then) {
         PageLoad load = joined == null ? newLoad(key, query) : joined;
-load.mustCache |= mustCache;
+        load.mustCache |= mustCache;
         load.waiters.add(then);
         if (joined == null) {
             start(key, load, readAhead.extend(key.hash, query));
@@ -410,10 +410,10 @@ load.mustCache |= mustCache;
         }
         for (PageLoad load : key.loads) {
             if (load.startsLike(query)) {
- return load;
- }
- }
- return key.pageCount() == 0 ? key.loads.getFirst() : null;
+                return load;
+            }
+        }
+        return key.pageCount() == 0 ? key.loads.getFirst() : null;
     }
 
     private void start(CachedKey key, PageLoad load, PageQuery query) {

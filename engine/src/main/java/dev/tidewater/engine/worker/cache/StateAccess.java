@@ -98,7 +98,7 @@ public final class StateAccess implements CallState {
     private long bytesRead;
     private long copiedBytes;
     private long walkedBytes;
-private long bytesAtOnce;
+    private long bytesAtOnce;
     private boolean keyIsHot;
     private boolean peeks;
     private boolean isOverEarlierWrites;
@@ -128,7 +128,7 @@ private long bytesAtOnce;
         bytesRead = 0;
         copiedBytes = 0;
         walkedBytes = 0;
-bytesAtOnce = 0;
+        bytesAtOnce = 0;
         dropLoaded();
         prefetches.clear();
         if (!listWalks.isEmpty()) {

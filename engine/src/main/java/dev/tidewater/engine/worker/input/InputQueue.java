@@ -55,7 +55,7 @@ public final class InputQueue implements RangeInput {
         int taken;
 
         private int seenForCalls;
-private int seenForKeys;
+        private int seenForKeys;
 
         Share(
                 InputBatch batch,
@@ -75,8 +75,6 @@ private int seenForKeys;
         long offsetOf(int record) {
             return batch.records().offsets()[indices[record]];
         }
-
-        
 
         int see(Seeker seeker) {
             int next = nextUnseen(seeker);
@@ -504,7 +502,7 @@ private int seenForKeys;
                 return;
             }
             while (share.nextUnseen(seeker) < share.count) {
- int next = share.see(seeker);
+                int next = share.see(seeker);
                 Watermark watermark = share.before == null ? readWatermark : share.before[next];
                 int index = share.indices[next];
                 if (!lookout.see(

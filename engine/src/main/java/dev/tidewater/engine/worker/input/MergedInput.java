@@ -250,7 +250,7 @@ public final class MergedInput implements RangeInput {
                 return;
             }
             while (share.nextUnseen(seeker) < turn.until) {
-int next = share.see(seeker);
+                int next = share.see(seeker);
                 if (!lookout.see(
                         share.batch,
                         share.indices[next],

@@ -52,7 +52,10 @@ final class FetchQueue {
     }
 
     boolean isEmpty() {
-        return briefs.misses.isEmpty() && lookups.misses.isEmpty() && boundedScans.misses.isEmpty() && scansToTheEnd.misses.isEmpty();
+        return briefs.misses.isEmpty()
+                && lookups.misses.isEmpty()
+                && boundedScans.misses.isEmpty()
+                && scansToTheEnd.misses.isEmpty();
     }
 
     List<RemoteMiss> open() {
@@ -71,9 +74,9 @@ final class FetchQueue {
 
     private Kind kindOf(RemoteMiss miss) {
         if (miss.wantsBrief) {
- return briefs;
-}
-PageQuery query = miss.touch.query();
+            return briefs;
+        }
+        PageQuery query = miss.touch.query();
         if (query.wantedBytes() <= SMALL_BYTES) {
             return lookups;
         }

@@ -33,7 +33,7 @@ public final class MigrationSource {
     private static final int MAX_ANSWER_BYTES = 4 << 20;
 
     private static final int LARGEST_PIECE_BYTES = 16 << 20;
-private static final byte[] NO_BYTES = {};
+    private static final byte[] NO_BYTES = {};
 
     private final MigrationContext context;
     private final Function<Epoch, Optional<RangeState>> closedEpochs;
@@ -68,7 +68,7 @@ private static final byte[] NO_BYTES = {};
                                 fetch.touches(),
                                 state.openFetches().add(reply)));
             case Request.FetchBriefs fetch -> reply.accept(briefs(fetch));
-case Request.ReadSpan read ->
+            case Request.ReadSpan read ->
                 givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> sections(state, read));
             case Request.ReadWorkingSet read ->
                 givePiece(
@@ -107,7 +107,9 @@ case Request.ReadSpan read ->
         for (Request.KeysOfEpoch list : fetch.lists()) {
             RangeState state = closedEpochs.apply(list.epoch()).orElse(null);
             for (byte[] key : list.keys()) {
-                PackedKey brief = state == null || bytes >= MAX_ANSWER_BYTES ? null : state.backend().briefOf(key, WORKING_SET_BYTES_PER_KEY);
+                PackedKey brief = state == null || bytes >= MAX_ANSWER_BYTES
+                        ? null
+                        : state.backend().briefOf(key, WORKING_SET_BYTES_PER_KEY);
                 byte[] pages = brief == null ? NO_BYTES : brief.pages();
                 briefs.add(new PackedKey(NO_BYTES, pages));
                 bytes += pages.length;

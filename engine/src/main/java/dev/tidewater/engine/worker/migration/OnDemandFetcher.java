@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.migration;
 
-import java.util.function.Consumer;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Grant.Source;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
@@ -104,7 +104,7 @@ final class OnDemandFetcher {
     private void sendWhatFits() {
         isSendDue = false;
         Map<Source, Batch> ofBriefs = new LinkedHashMap<>();
-Map<Source, Batch> ofPages = new LinkedHashMap<>();
+        Map<Source, Batch> ofPages = new LinkedHashMap<>();
         while (window.hasRoom()) {
             RemoteMiss miss = unsent.poll();
             if (miss == null) {
@@ -117,7 +117,7 @@ Map<Source, Batch> ofPages = new LinkedHashMap<>();
                 continue;
             }
             Map<Source, Batch> batches = miss.wantsBrief ? ofBriefs : ofPages;
-Batch batch = batches.computeIfAbsent(source.get(), _ -> new Batch());
+            Batch batch = batches.computeIfAbsent(source.get(), _ -> new Batch());
             batch.misses.add(miss);
             batch.expectedBytes += unsent.expectedBytes(miss);
             window.onAsked(unsent.expectedBytes(miss));
@@ -127,7 +127,7 @@ Batch batch = batches.computeIfAbsent(source.get(), _ -> new Batch());
             }
         }
         ofBriefs.forEach(this::send);
-ofPages.forEach(this::send);
+        ofPages.forEach(this::send);
         if (!unsent.isEmpty()) {
             hedges.onHeldBack();
         }
@@ -137,8 +137,8 @@ ofPages.forEach(this::send);
         List<RemoteMiss> misses = batch.misses;
         long sentNanos = loop.nanos();
         misses.forEach(hedges::watch);
-Consumer<Optional<Response.Pages>> onEnded = answer -> {
-if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
+        Consumer<Optional<Response.Pages>> onEnded = answer -> {
+            if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
                 onAnswered(source, batch, answer.get(), loop.nanos() - sentNanos);
             } else {
                 context.term().ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
@@ -156,7 +156,8 @@ if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
             sources.askForBriefs(source, keys, batch.expectedBytes, onEnded);
         } else {
             nextSendNanos = sentNanos + NANOS_BETWEEN_MESSAGES;
-            Request.Fetch request = new Request.Fetch(source.epoch(), misses.stream().map(miss -> miss.touch).toList());
+            Request.Fetch request = new Request.Fetch(
+                    source.epoch(), misses.stream().map(miss -> miss.touch).toList());
             sources.askUrgently(source, request, Response.Pages.class, onEnded);
         }
     }

@@ -138,7 +138,8 @@ final class PreviousOwners {
                             source.address(),
                             context.term().instance(),
                             ping,
-                            Response.Ready.class, urgentTimeout(context.term().settings()),
+                            Response.Ready.class,
+                            urgentTimeout(context.term().settings()),
                             result -> {
                                 switch (result) {
                                     case Result.Ok<Response.Ready> _ -> onPingAnswered(source);
@@ -163,7 +164,7 @@ final class PreviousOwners {
     }
 
     static Duration urgentTimeout(Settings settings) {
- return settings.failureTimeout().dividedBy(2);
+        return settings.failureTimeout().dividedBy(2);
     }
 
     /**

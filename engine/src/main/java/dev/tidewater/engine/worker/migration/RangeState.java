@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.migration;
 
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Backoff;
@@ -8,6 +7,7 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Ancestor;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;

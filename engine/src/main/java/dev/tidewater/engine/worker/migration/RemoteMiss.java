@@ -26,7 +26,7 @@ final class RemoteMiss {
     private @Nullable Consumer<List<Page>> then;
 
     RemoteMiss(Request.Touch touch, int hash, boolean wantsBrief, Fallback fallback, Consumer<List<Page>> then) {
- this.wantsBrief = wantsBrief;
+        this.wantsBrief = wantsBrief;
         this.touch = touch;
         this.hash = hash;
         this.fallback = fallback;

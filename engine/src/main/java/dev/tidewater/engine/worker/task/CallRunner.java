@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.task;
 
-import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.api.FencingToken;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.CoverageMark;
@@ -12,6 +11,7 @@ import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.ParkedCopies;
 import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.state.WriteSet;
@@ -20,7 +20,6 @@ import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -51,7 +50,9 @@ final class CallRunner {
     /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
     CallRunner(
             TaskContext taskContext,
-            StateBackend backend, KeysAhead keysAhead, int partition,
+            StateBackend backend,
+            KeysAhead keysAhead,
+            int partition,
             Epoch epoch,
             Supplier<JobCall<?, ?>> newCall,
             Predicate<PendingCall> isHead,
@@ -63,7 +64,7 @@ final class CallRunner {
         this.stages = taskContext.stages();
         this.witness = taskContext.termContext().ports().witness();
         this.backend = backend;
-this.keysAhead = keysAhead;
+        this.keysAhead = keysAhead;
         this.copies = taskContext.termContext().memory().parkedCopies();
         this.partition = partition;
         this.parts = new PartitionParts(taskContext);
@@ -177,7 +178,7 @@ this.keysAhead = keysAhead;
         pending.version = pending.key.version;
         // Pinning opens a flat key, which costs more than most calls do. A first attempt is seldom repeated.
         if (pending.attempts > 1 || pending.peeks || pending.rehearses || pending.startsCold) {
- call.pinWhatItReads();
+            call.pinWhatItReads();
         }
         return switch (pending.work) {
             case OfEvent event ->
@@ -263,9 +264,9 @@ this.keysAhead = keysAhead;
                 pending.hasEnded = true;
                 call.dropReplies();
                 if (pending.sample != null) {
- pending.sample.onEnded();
- pending.sample = null;
- }
+                    pending.sample.onEnded();
+                    pending.sample = null;
+                }
                 if (pending.rehearses) {
                     endRehearsal(pending, call);
                 }
@@ -297,13 +298,13 @@ this.keysAhead = keysAhead;
         }
         taskContext.termContext().counters().misses++;
         if (pending.sample == null) {
- keysAhead.missesOf(pending.work).onUnforeseenMiss();
-}
-boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
+            keysAhead.missesOf(pending.work).onUnforeseenMiss();
+        }
+        boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
         backend.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
                 if (pending.sample != null) {
- pending.sample.onMissAnswered(query, pages);
+                    pending.sample.onMissAnswered(query, pages);
                 }
                 call.onLoaded(query, pages);
                 wake(pending, call);

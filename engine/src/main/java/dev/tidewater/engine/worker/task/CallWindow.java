@@ -65,7 +65,7 @@ final class CallWindow implements StartedCalls {
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
     private final KeysAhead keysAhead;
-private final CallRunner runner;
+    private final CallRunner runner;
     private final int[] nextHashes = new int[EVENTS_PER_SEARCH];
 
     private final Deque<PendingCall> woken = new ArrayDeque<>();
@@ -114,7 +114,10 @@ private final CallRunner runner;
         this.keys = keys;
         this.calls = new PendingCalls(taskContext, input, timers, tables::cap);
         this.keysAhead = new KeysAhead(taskContext, input, backend, keys, calls.eventShare);
-this.runner = new CallRunner(taskContext, backend, keysAhead,
+        this.runner = new CallRunner(
+                taskContext,
+                backend,
+                keysAhead,
                 partition,
                 epoch,
                 this::borrowCall,
@@ -280,7 +283,8 @@ this.runner = new CallRunner(taskContext, backend, keysAhead,
     /** Keeps the loads of cold keys ahead of their calls, and uses the head's wait. Returns whether it stopped for want of time. */
     boolean runAhead(long deadlineNanos) {
         // The events behind it have their keys by the time that it has its own, and are then cheapest to run in order.
-        boolean onlyAwaitsKey = head != null && head.awaitsItsKey() && head.work instanceof PendingCall.OfEvent && calls.size() == 1;
+        boolean onlyAwaitsKey =
+                head != null && head.awaitsItsKey() && head.work instanceof PendingCall.OfEvent && calls.size() == 1;
         boolean hasMoreToScan = (onlyAwaitsKey || keysAhead.isAhead()) && keysAhead.scan();
         if (onlyAwaitsKey || headWaitsFor() == null) {
             return hasMoreToScan;
@@ -302,7 +306,7 @@ this.runner = new CallRunner(taskContext, backend, keysAhead,
     void close() {
         calls.all().forEach(this::discard);
         calls.forgetLastEventRank();
-keysAhead.clear();
+        keysAhead.clear();
     }
 
     /** Its caller would take that one's writes and outputs for this call's. */
@@ -417,29 +421,30 @@ keysAhead.clear();
     private boolean searchEvents() {
         long before = calls.lastEventRank();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
-            input.lookAhead(RangeInput.Seeker.CALLS, tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
-                if (rank > before && calls.lastEventRank() == before) {
-                    warmFrom(batch, index);
-                }
-                KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
-                if (key != null) {
-                    PendingCall pending = calls.addEvent(
-                            key,
-                            batch,
-                            index,
-                            rank,
-                            keys.watermarkForEventOf(key, watermark),
-                            clock.before(batch, index));
-                    pending.awaitsJudgement = awaitsJudgement;
-                    if (foresight != null) {
-                        foresight.onEventFound(pending, watermark);
-                    }
-                    if (pending.key.events.size() == 1 || pending.key.misses) {
-                        enqueue(pending, eventsToStart);
-                    }
-                }
-                return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
-            });
+            input.lookAhead(
+                    RangeInput.Seeker.CALLS, tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
+                        if (rank > before && calls.lastEventRank() == before) {
+                            warmFrom(batch, index);
+                        }
+                        KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
+                        if (key != null) {
+                            PendingCall pending = calls.addEvent(
+                                    key,
+                                    batch,
+                                    index,
+                                    rank,
+                                    keys.watermarkForEventOf(key, watermark),
+                                    clock.before(batch, index));
+                            pending.awaitsJudgement = awaitsJudgement;
+                            if (foresight != null) {
+                                foresight.onEventFound(pending, watermark);
+                            }
+                            if (pending.key.events.size() == 1 || pending.key.misses) {
+                                enqueue(pending, eventsToStart);
+                            }
+                        }
+                        return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
+                    });
         }
         return calls.lastEventRank() != before;
     }

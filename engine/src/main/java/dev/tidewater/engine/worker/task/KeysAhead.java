@@ -3,10 +3,10 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.CoverageSink;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.worker.input.InputBatch;
 import dev.tidewater.engine.worker.input.RangeInput;
-import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.RunAheadBudget;
 import dev.tidewater.engine.worker.state.StateBackend;
@@ -51,7 +51,12 @@ final class KeysAhead {
     private int recordsLeft;
 
     /** @param share limits the bytes that are asked for, but is not charged with them */
-    KeysAhead(TaskContext taskContext, RangeInput input, StateBackend backend, RangeKeys keys, RunAheadBudget.Share share) {
+    KeysAhead(
+            TaskContext taskContext,
+            RangeInput input,
+            StateBackend backend,
+            RangeKeys keys,
+            RunAheadBudget.Share share) {
         this.input = input;
         this.backend = backend;
         this.keys = keys;
@@ -113,7 +118,8 @@ final class KeysAhead {
         Records records = batch.records();
         boolean isLacking = !records.isOversized(index)
                 && keys.hasKey(records, index)
-                && backend.lacks(batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index]);
+                && backend.lacks(
+                        batch.hashes()[index], records.data(), records.keyStarts()[index], records.keyLengths()[index]);
         KeyHandle key = isLacking ? keys.keyIfCallable(batch, index) : null;
         if (key == null || !key.isCold() || key.isLoading() || missesOfEvents.reservesForSample()) {
             return false;

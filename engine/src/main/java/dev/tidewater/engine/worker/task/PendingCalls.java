@@ -86,10 +86,10 @@ final class PendingCalls {
     }
 
     int size() {
- return events.size() + byTimer.size();
- }
+        return events.size() + byTimer.size();
+    }
 
- int timerCount() {
+    int timerCount() {
         return byTimer.size();
     }
 

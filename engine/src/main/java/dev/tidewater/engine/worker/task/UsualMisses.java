@@ -93,7 +93,7 @@ final class UsualMisses {
                     .toList();
             usualBytes = bytes;
             lastSample = missed;
-keysUntilSample = KEYS_PER_SAMPLE;
+            keysUntilSample = KEYS_PER_SAMPLE;
         }
     }
 }

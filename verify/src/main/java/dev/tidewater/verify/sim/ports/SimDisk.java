@@ -1,6 +1,5 @@
 package dev.tidewater.verify.sim.ports;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.verify.sim.world.Situation;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's disk. It outlives the processes that use it. */
 public final class SimDisk implements Disk {
@@ -47,7 +47,10 @@ public final class SimDisk implements Disk {
     @Override
     public byte @Nullable [] readIfCached(String name, long position, int length) {
         byte[] file = files.get(name);
-        boolean isCached = file != null && position + length <= file.length && delayNanos == 0 && world.weather().isPageCached();
+        boolean isCached = file != null
+                && position + length <= file.length
+                && delayNanos == 0
+                && world.weather().isPageCached();
         return isCached ? Arrays.copyOfRange(file, (int) position, (int) position + length) : null;
     }
 

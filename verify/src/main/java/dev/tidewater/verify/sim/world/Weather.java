@@ -1,12 +1,12 @@
 package dev.tidewater.verify.sim.world;
 
-import java.util.function.BooleanSupplier;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** The troubles that are in force: small ones that strike at random, and links that are cut. */
 public final class Weather {
@@ -44,7 +44,7 @@ public final class Weather {
     private final Slowness slowness = new Slowness();
     private final Dice dice;
     private final Coverage coverage;
-private BooleanSupplier isCached = () -> false;
+    private BooleanSupplier isCached = () -> false;
 
     Weather(Dice dice, Coverage coverage) {
         this.dice = dice;
