@@ -1,0 +1,65 @@
+# Keys ahead, and reads on the loop
+
+## The problem
+A move's first seconds, a herd and a billing run are all made of misses, and a miss cost far more than its read. We profiled the plain job on one worker of two cores,
+with 20,000 full histories in the page cache and a cache of 51 MiB. The machine was busy, so trust the shares more than the sums. These are µs, with the profiler on.
+
+| | a late reading, with two misses | a bill |
+| --- | ---: | ---: |
+| parking, nearly all of it the walk that looks for held monitors | 20 | 14 |
+| starting the loads, crossing to a reader and back | 13 | 11 |
+| system calls, with the JDK's channel around them | 14 | 29 |
+| checksums and LZ4 | 6 | 7 |
+| roots, indexes, filters and the seek | 25 | 13 |
+| copying cells into pages, and fitting those into the cache | 10 | 101 |
+| opening, flattening and evicting | 13 | 8 |
+| decoding the list, and the job's own loop over it | | 148 |
+| all of the engine's and the readers' threads | 128 | 381 |
+
+To read and check a cached block takes about 2 µs, and a history about 8. So the floor is a tenth of this, and the rest is software.
+In a move each cold key also had a pending call and a query of its own, and each range sent its own messages.
+
+## What we built
+**Keys ahead** (`KeysAhead`). An event whose key is cold waits without starting, and its range asks for every other cold key in the input that it has read.
+The events then run in order, on the path of an event that never missed. The load is the same whether the key is at an old owner, on the disk or in the store.
+A timer's key uses that load too, but is still found by the timers' look ahead, and so still has a pending call.
+
+**One request for an old owner** (`BriefRequests`). It holds only keys, and the answer has their briefs, which the old owner packs without opening a key.
+Each key is still a `RemoteMiss`, so the choice of source, the window, hedged reads and the rule that a load only fills gaps are those of any miss.
+
+**Reads on the loop** (`Disk.readIfCached`, `PageCacheReader`). A miss first tries `preadv2` with `RWF_NOWAIT`, and parks only if that is refused.
+
+**Rows of numbered cells** are passed by comparing one four-byte header each, and read-ahead is copied as it lies.
+
+## What each gained
+FIGURES
+
+## Options that lost
+None of these was built.
+
+- **An old owner that also reads its disk for the shared request.** It would save a round trip for a key that it lacks in memory. But one range's slow read would then hold the answer
+  of all the others. Such a key now takes a second round trip, and only until the working set has come.
+- **Holding a whole read of input until its keys have come**, as the first prototype did. It needs a timeout and a fallback of its own. Waiting for each key's load reuses hedged reads.
+- **A list that decodes as it goes.** It gains only if it keeps no value. But a job may change a value that `entries()` gave it and walk the list again, and would then get another answer.
+  `scan()` is that list already, for a job that asks for it.
+- **Mapping the files.** A page fault cannot be refused, so a slow disk would stop the loop.
+- **Less read-ahead.** A load brings 21 small cells on average, at each of a meter's three cursors. Half as many would save about 0.6 KB of a meter's 2.1, and double the prefetches.
+  Those cost about 40 µs each, and in a profile of a quarter hour they took a fifth of a core. It should wait until prefetches run only in idle time.
+
+Dense blocks were not tried. They would shorten the copying of a bill, which is a quarter of it.
+
+## Wrong guesses
+- We took `RWF_NOWAIT` to mean that a call starts no I/O. Recent kernels may start to read what was missing, and that can wait for a full queue. So the reader first asks `cachestat`.
+  Linux can still start read-ahead of its own after a hit. We have not tried this on a device that hangs.
+- One cold key in 32 was a sample, which starts with nothing loaded. That was cheap while every call was pending anyway. Now a sample is the only call that parks, so it is one in 1,024 unless other calls park too.
+
+## The prefetchers that remain
+`KeysAhead` replaces the loads that each pending call made for itself. Five mechanisms remain, each for misses that the others cannot foresee.
+
+| mechanism | loads |
+| --- | --- |
+| `KeysAhead`, with `UsualMisses` to say what | a cold key |
+| `ReadAhead`, with `Prefetches` to renew it | the cells after those that a key walks through |
+| peeks and `Rehearsal` | what a key's later events will read |
+| `BulkLoads` | a whole map, for a key with a burst |
+| `LayerPrefetch` | one query's blocks from the store, side by side |
