@@ -69,6 +69,7 @@
 - [A job in a jar](decisions/job-jars.md)
 - [Offsets in a group, a job's own metrics, and resources](decisions/job-metrics.md)
 - [A join that is behind goes by its sources' timestamps](decisions/joins-that-are-behind.md)
+- [Keys ahead, and reads on the loop](decisions/keys-ahead.md)
 - [Large keys](decisions/large-keys.md)
 - [Late outputs, and floors that were too high](decisions/late-outputs.md)
 - [A late record meets an erasure at the watermark of its own partition](decisions/late-records-and-erasure.md)

@@ -30,8 +30,6 @@ final class KeysAhead {
     /** About half a millisecond's work. */
     private static final int RECORDS_PER_SCAN = 1024;
 
-    private static final Runnable NOBODY_WAITS = () -> {};
-
     /** A key that a scan has asked for, with the {@linkplain RangeInput#headRank rank} of its event. */
     private record Asked(long rank, long bytes) {}
 
@@ -125,7 +123,7 @@ final class KeysAhead {
             return false;
         }
         witness.saw(CoverageMark.KEY_LOADED_AHEAD);
-        load(key, missesOfEvents, NOBODY_WAITS);
+        load(key, missesOfEvents, () -> {});
         asked.add(new Asked(rank, key.footprint() + missesOfEvents.bytes()));
         askedBytes += asked.getLast().bytes();
         return true;
