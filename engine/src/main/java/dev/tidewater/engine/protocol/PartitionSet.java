@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -74,6 +75,18 @@ public record PartitionSet(
             }
         }
         return isAll;
+    }
+
+    public IntPredicate indexesIn(String topicName) {
+        return topics.stream()
+                .filter(topic -> topic.name().equals(topicName))
+                .<IntPredicate>map(topic -> topic::has)
+                .findFirst()
+                .orElse(_ -> isAll);
+    }
+
+    public boolean covers(PartitionSet other) {
+        return union(other).equals(this);
     }
 
     public PartitionSet intersect(PartitionSet other) {

@@ -3,7 +3,7 @@ package dev.tidewater.engine.controller.membership;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.port.Network.Knock;
-import java.util.List;
+import java.util.Collection;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -50,13 +50,11 @@ final class SilenceRule {
         this.grace = new TakeoverGrace(context, heartbeats);
     }
 
-    void tick(List<Member> alive, long now) {
+    void tick(long now) {
         grace.tick(now);
         isAnyFit = heartbeats.isAnyFit();
-        long lively = alive.stream()
-                .map(member -> heartbeats.of(member.term()))
-                .filter(presence -> now - presence.heardNanos < presence.timeoutNanos / 3)
-                .count();
+        Collection<HeartbeatTracker.Presence> alive = heartbeats.alive();
+        long lively = alive.stream().filter(presence -> !presence.isQuiet(now)).count();
         if (tickedNanos < now - context.settings().heartbeatInterval().toNanos()) {
             awakeNanos = now;
         }
