@@ -52,12 +52,6 @@ public final class CachedKey implements KeyHandle {
     @Nullable
     Unencoded<?> held;
 
-    /** What an earlier owner had of a key that this one has not used yet. Such a key has no pages, and nobody holds it. */
-    byte @Nullable [] packed;
-
-    /** Cleared by the clock that evicts. */
-    boolean packedLately;
-
     /** A key that is in no cache. */
     CachedKey(byte[] key, int hash) {
         this(key, hash, CacheShare.NONE);
@@ -148,7 +142,7 @@ public final class CachedKey implements KeyHandle {
     }
 
     boolean isUnused() {
-        return pageCount() == 0 && packed == null && loads == null && held == null && !retained;
+        return pageCount() == 0 && loads == null && held == null && !retained;
     }
 
     @Override
@@ -164,11 +158,6 @@ public final class CachedKey implements KeyHandle {
     @Nullable
     LoadedPages loadAtOnce(PageQuery query, boolean mustCache) {
         return share.loader.loadAtOnce(this, query, mustCache);
-    }
-
-    void dropPacked() {
-        share.account(-Objects.requireNonNull(packed).length);
-        packed = null;
     }
 
     int pageCount() {
@@ -198,16 +187,6 @@ public final class CachedKey implements KeyHandle {
             isListedAsOpen = true;
             share.onOpened(this);
         }
-    }
-
-    /** Something to read its pages from, for a pass over many keys that should leave them flat. */
-    CachedKey forReading() {
-        if (pages != null || flat == null) {
-            return this;
-        }
-        CachedKey copy = new CachedKey(key, hash);
-        copy.pages = FlatPages.open(flat, share.memory.editor.names);
-        return copy;
     }
 
     /** Whether it is open, and will need its pages again soon or has promised to keep some. */
