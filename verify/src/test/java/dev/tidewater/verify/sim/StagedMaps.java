@@ -20,6 +20,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.wire.ShuffleCompressor;
@@ -59,6 +60,9 @@ abstract class StagedMaps {
 
     /** The hosts that have answered with pages, once for each answer. */
     final List<String> pageSenders = new ArrayList<>();
+
+    /** The requests for briefs that had the keys of several ranges. */
+    int sharedRequests;
 
     long pageBytes;
     boolean losesWorkingSets;
@@ -241,6 +245,11 @@ abstract class StagedMaps {
                     ? compressor.decompress(it.reply())
                     : message;
             Response response = Message.FORMAT.decode(plain) instanceof Message.Reply reply ? reply.response() : null;
+            if (Message.FORMAT.decode(plain) instanceof Message.Call call
+                    && call.request() instanceof Request.FetchBriefs fetch
+                    && fetch.lists().size() > 1) {
+                sharedRequests++;
+            }
             long lateNanos = response == null ? 0 : delayMillis.applyAsLong(response) * Timeline.MILLIS;
             if (lateNanos > 0) {
                 ports.loop().schedule(lateNanos, () -> ports.network().send(peer, lane, message));
