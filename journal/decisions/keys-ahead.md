@@ -32,7 +32,20 @@ Each key is still a `RemoteMiss`, so the choice of source, the window, hedged re
 **Rows of numbered cells** are passed by comparing one four-byte header each, and read-ahead is copied as it lies.
 
 ## What each gained
-The machine was overloaded whenever the new build ran on it, so we have no times that can be trusted yet. These counts come from the simulator.
+The same worker ran once with each build,  on a machine with a load of 36 and then 89. So these are hints, and the changes were not timed apart.
+They are µs of the worker's processor time without its compilers, and that run checks no answers.
+
+| | before | after | aim |
+| --- | ---: | ---: | ---: |
+| an event that does not miss | 12.4 | 14.1 | |
+| a late reading, with two misses | 119 | 76 and 87 | |
+| so a miss | 54 | 31 and 37 | 10 |
+| a bill | 472 and 453 | 381 and 368 | 120 |
+| the loop's part of a bill | 268 and 264 | 332 and 327 | |
+| a key's first event in a new process, with five misses | 124 | 188 | |
+
+A bill costs less in all, but more on the loop, which now does its reading. Where a worker has cores to spare, a smaller `SstReader.Allowance` may be better. The last row is worse too,
+and we do not know how much of that is the busier machine. A miss in a move has not been timed. These counts come from the simulator.
 
 | | before | after |
 | --- | --- | --- |
@@ -40,7 +53,7 @@ The machine was overloaded whenever the new build ran on it, so we have no times
 | 200 keys that the old owner has in memory, in two reads (`KeysAheadTest`) | not counted | two messages, and no park |
 | short misses whose blocks are in the page cache (`ReadsOnTheLoopTest`) | a park for each that was not foreseen | no park |
 
-On real processes the readers' threads fell from 42 µs a late reading to 0.1, and the walk for monitors left the profile. The reads themselves are now the loop's work, and were over half of it.
+In a profile of the new build the walk for monitors is gone. Over half of a late reading is now the read itself, and a third of that is system calls.
 
 ## Options that lost
 None of these was built.
