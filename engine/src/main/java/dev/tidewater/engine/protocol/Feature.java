@@ -159,6 +159,9 @@ public enum Feature {
     /** A new owner asks for the briefs of the keys that its input names. An older build would drop that request. */
     BRIEFS_ON_DEMAND(3),
 
+    /** Workers answer scans of a state. An older build would not know the request. */
+    SCANS(3),
+
     /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
     SAVED_TIMER_SKIPS(3),
 
