@@ -85,6 +85,10 @@ final class PendingCalls {
         return events.isEmpty() && byTimer.isEmpty();
     }
 
+    int size() {
+        return events.size() + byTimer.size();
+    }
+
     int timerCount() {
         return byTimer.size();
     }
