@@ -45,6 +45,14 @@ We guessed that an export from a flat key would take 1 µs. It takes over 2, spr
 
 One run of `bench/lost-disk` with 30,000 meters restored both its ranges from shards, and all 240,303 answers were right. It is too small to show the gain.
 
+Three of `bench/patterns` were timed in turn on the same crowded machine, and differ by no more than their runs do. The build after had other changes too.
+
+| µs with all in the cache; with a tenth | before | after |
+| --- | --- | --- |
+| `list` | 15; 170 | 15; 150 |
+| `map-entry` | 9; 53 | 10; 55 |
+| `event-timer`, three runs | 17 to 20; 54 to 69 | 13 to 21; 56 to 69 |
+
 ## The cache that a meter needs
 Two thirds of a cached meter is read-ahead, and a cache that has room keeps what it has read. What matters is how small the cache may be before meters miss.
 The clock spared the whole page at which a key was at work, with up to 768 bytes of entries that the key had walked past. Now it cuts those off.
