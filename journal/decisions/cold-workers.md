@@ -87,5 +87,6 @@ The drill's log is in memory. A spare also commits and samples input on the real
 | **`KafkaDrill`: the real adapter against a broker on loopback that keeps nothing** | Chosen. It costs a spare some seconds of processor time. It has no TLS and no login, so that code is not warmed |
 
 With it the new owner loaded 52 classes in those 1.5 s. That grow added 180 ms, against 509 with the same profiler, and 276 without one. These are single runs, and the first also has [a budget for copies](copies-in-idle-time.md) that is not in the product.
+With the drill alone, on a busier host, it added 393 ms to a steady p99 of 425. **So the drill warms that code, but no gain in latency is shown yet.**
 
 **Not built: a drill for the old owner's side** in a worker that was given ranges as it started. Each such worker compiled about 70 methods in the first second of its first move.
