@@ -13,13 +13,18 @@ import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.CallSite;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.world.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The input has grown to two partitions. In each round the price rises, and both get an event whose time is the round's number. A function passes
@@ -196,6 +201,43 @@ class LookupsAfterAGrowthTest {
 
         assertThat(job.counts().stream().filter(result -> result > PER_ROUND))
                 .containsExactly(7 * PER_ROUND + 1, 8 * PER_ROUND + 1);
+    }
+
+    /**
+     * Two ranges share the partitions, so one key's event fires timers in a range that only passes over it. Both workers die a moment later, each
+     * round at another point on the way to their commits, and the price rises before they are back.
+     */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aTimerThatAnotherRangesEventFiresSeesItsRowAfterACrash(int partitions) {
+        Staged job = new Staged(false, partitions);
+        job.cluster.ensureWorkers(2);
+        job.pass(5);
+        job.operator.client().command(new Command.Rescale(2), _ -> {});
+        job.pass(30);
+        int keys = 8;
+        for (int round = 1; round <= ROUNDS; round++) {
+            for (int key = 0; key < keys; key++) {
+                job.send("k" + key, "" + 2 * round);
+            }
+            job.pass(1);
+            job.price("key", "" + 2 * round);
+            for (int partition = 0; partition < partitions; partition++) {
+                job.send(job.keyIn(partition), "" + (2 * round + 1));
+            }
+            job.world.timeline().runFor(round * Timeline.MILLIS / 2);
+            List<Machine> workers = List.copyOf(job.cluster.workers());
+            workers.forEach(Machine::kill);
+            job.pass(1);
+            job.price("key", "" + (2 * round + 1));
+            workers.forEach(job.cluster::boot);
+            job.pass(15);
+        }
+
+        assertThat(job.results().stream().filter(result -> result < 0 && Math.floorDiv(result, PER_ROUND) % 2 == 0))
+                .containsExactlyElementsOf(IntStream.range(keys, keys * (ROUNDS + 1))
+                        .mapToObj(timer -> -2 * (timer / keys) * (PER_ROUND - 1))
+                        .toList());
     }
 
     private static void assertBacklogsAreLikeCalm(Function<StagedPrices.Outage, List<Long>> results) {

@@ -3,7 +3,6 @@ package dev.tidewater.engine.worker.broadcast;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
-import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.Arrivals;
@@ -14,7 +13,6 @@ import dev.tidewater.engine.worker.join.SteppedTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. After two growths, several of those can read one partition. */
@@ -138,10 +136,6 @@ final class InputTurns implements TurnSource, Arrivals {
 
     long aheadMillis() {
         return cuts.aheadMillis();
-    }
-
-    Stream<TurnStep> stepsForUnknown() {
-        return sources.stream().flatMap(source -> source.stepForUnknown().stream());
     }
 
     /** The first that reads the partition, unless the record is a later one's. */

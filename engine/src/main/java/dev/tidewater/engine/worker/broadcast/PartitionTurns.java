@@ -1,21 +1,21 @@
 package dev.tidewater.engine.worker.broadcast;
 
 import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnStep;
 import dev.tidewater.engine.time.ProposedWatermark;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.Watermark;
+import dev.tidewater.engine.worker.input.BatchWatermarks;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.input.ReadListener;
+import dev.tidewater.engine.worker.input.ReadPoint;
 import dev.tidewater.engine.worker.ticks.RecordWindows;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -34,16 +34,20 @@ final class PartitionTurns implements ReadListener {
 
         @Nullable
         Watermark before();
+
+        /** From where it would be met again. It is null if the range has no watermark, and so no steps. */
+        @Nullable
+        ReadPoint point();
     }
 
     private static final class Read implements Pending {
         final Records records;
         final int until;
-        final Watermark @Nullable [] befores;
+        final @Nullable BatchWatermarks befores;
         final boolean hasOwn;
         int next;
 
-        Read(Records records, int from, int until, Watermark @Nullable [] befores, boolean hasOwn) {
+        Read(Records records, int from, int until, @Nullable BatchWatermarks befores, boolean hasOwn) {
             this.records = records;
             this.next = from;
             this.until = until;
@@ -58,7 +62,12 @@ final class PartitionTurns implements ReadListener {
 
         @Override
         public @Nullable Watermark before() {
-            return befores == null ? null : befores[next];
+            return befores == null ? null : befores.before(next);
+        }
+
+        @Override
+        public @Nullable ReadPoint point() {
+            return befores == null ? null : befores.pointBefore(next, offset());
         }
     }
 
@@ -67,7 +76,12 @@ final class PartitionTurns implements ReadListener {
      *
      * @param offset it lies just after this
      */
-    private record Raise(long offset, Watermark before, long poll) implements Pending {}
+    private record Raise(long offset, ReadPoint point, long poll) implements Pending {
+        @Override
+        public Watermark before() {
+            return point.watermark();
+        }
+    }
 
     private final InputQueue queue;
     private final int partition;
@@ -116,7 +130,7 @@ final class PartitionTurns implements ReadListener {
 
     @Override
     public void onRead(
-            Records records, long fromOffset, long untilOffset, Watermark @Nullable [] before, boolean hasOwn) {
+            Records records, long fromOffset, long untilOffset, @Nullable BatchWatermarks before, boolean hasOwn) {
         int from = indexOf(records, Math.max(fromOffset, foundUntil));
         int until = indexOf(records, untilOffset);
         if (from >= until || !areGiven.getAsBoolean()) {
@@ -127,28 +141,37 @@ final class PartitionTurns implements ReadListener {
             pending.add(new Read(records, from, until, before, hasOwn));
             keepWindows();
         } else if (before != null) {
-            onRaise(untilOffset, Watermark.of(before[from].millis()));
+            addRaise(
+                    untilOffset,
+                    before.pointBefore(from, records.offsets()[from]).settled());
         }
     }
 
     @Override
-    public void onRaise(long offset, Watermark before) {
+    public void onRaise(ReadPoint before) {
         if (areGiven.getAsBoolean()) {
-            // The first must not be put off for ever.
-            boolean isRepeat = pending.size() > 1 && pending.getLast() instanceof Raise;
-            Watermark lowest = isRepeat ? ((Raise) pending.removeLast()).before : before;
-            pending.add(new Raise(offset - 1, lowest, cuts.askForCut()));
+            addRaise(before.offset(), before);
         }
     }
 
+    private void addRaise(long untilOffset, ReadPoint before) {
+        // The first must not be put off for ever.
+        boolean isRepeat = pending.size() > 1 && pending.getLast() instanceof Raise;
+        ReadPoint lowest = isRepeat ? ((Raise) pending.removeLast()).point : before;
+        pending.add(new Raise(untilOffset - 1, lowest, cuts.askForCut()));
+    }
+
     @Override
-    public void onStart(long offset) {
-        stepForAllBefore(offset).ifPresent(step -> {
-            steps.add(step);
-            running = step.turn();
-        });
+    public void onStart() {
         pending.clear();
         foreignBatches = 0;
+    }
+
+    /** No record of the range lies between that and the position, since none is processed before all earlier turns are found. */
+    @Override
+    public @Nullable ReadPoint unfinished() {
+        Pending first = pending.peekFirst();
+        return first == null || first.offset() >= queue.position() ? null : first.point();
     }
 
     /** {@link Turn#NONE} unless it has been found. */
@@ -186,18 +209,6 @@ final class PartitionTurns implements ReadListener {
     long knownWatermark() {
         Watermark before = pending.isEmpty() ? null : pending.getFirst().before();
         return before == null ? Long.MAX_VALUE : before.millis();
-    }
-
-    /** For a checkpoint, whose next owner will not see the records before it. Their timers are left to see the latest tables. */
-    Optional<TurnStep> stepForUnknown() {
-        return stepForAllBefore(queue.position());
-    }
-
-    private Optional<TurnStep> stepForAllBefore(long offset) {
-        return Optional.ofNullable(pending.peekFirst())
-                .filter(first -> first.offset() < offset)
-                .map(Pending::before)
-                .map(before -> new TurnStep(before.atLeast(), new Turn(running.dueMillis(), TableCut.NONE)));
     }
 
     private boolean takeFirst() {

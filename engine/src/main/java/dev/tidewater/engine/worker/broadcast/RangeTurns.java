@@ -27,7 +27,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +103,13 @@ public final class RangeTurns {
     public boolean admits(Watermark watermark) {
         long limit = sent == null ? source.watermarkLimit() : Long.MAX_VALUE;
         return limit == Long.MAX_VALUE || !watermark.hasReached(Math.max(limit, shownWatermark) + 1);
+    }
+
+    /** Finds the turns of what its sources have passed over, since no commit goes beyond one that is unknown. */
+    public void catchUp() {
+        if (sent == null) {
+            var _ = source.watermarkLimit();
+        }
     }
 
     public boolean admitsTimer() {
@@ -300,10 +306,9 @@ public final class RangeTurns {
     }
 
     BroadcastPast.Turns toStore() {
-        Stream<TurnStep> unknown = source instanceof InputTurns input ? input.stepsForUnknown() : Stream.empty();
         return new BroadcastPast.Turns(
                 reached.toStore(false),
-                Stream.concat(steps.atMost(MAX_STORED_STEPS).stream(), unknown).toList(),
+                steps.atMost(MAX_STORED_STEPS),
                 holdsRecords(),
                 source instanceof InputTurns input ? input.aheadMillis() : 0);
     }

@@ -223,7 +223,7 @@ public final class InputQueue implements RangeInput {
         retryAtNanos = Long.MIN_VALUE;
         reading = RangeStatus.Reading.UNKNOWN;
         if (listener != null) {
-            listener.onStart(readOffset);
+            listener.onStart();
         }
         readEarly.forEach(this::offer);
     }
@@ -384,11 +384,28 @@ public final class InputQueue implements RangeInput {
         return rule != null;
     }
 
-    /** The watermark at its position by its partition's records alone. It may cost a call of the job's function. */
-    long watermarkOfPartition() {
+    /**
+     * Where a checkpoint has it. That is its position, unless its listener has yet to deal with other ranges' records before that, or with a rise
+     * of the watermark. The next owner must then meet those again, since they decide which broadcast tables its timers see.
+     */
+    public ReadPoint resumePoint() {
+        ReadPoint unfinished = unfinished();
+        if (unfinished != null) {
+            return unfinished;
+        }
         Share head = shares.peekFirst();
         Watermark own = head == null ? readOfPartition : head.ofPartition == null ? null : head.ofPartition[head.taken];
-        return own == null ? watermark() : own.millis();
+        return new ReadPoint(position(), lazyWatermark(), own == null ? lazyWatermark() : own);
+    }
+
+    @Nullable
+    ReadPoint unfinished() {
+        return listener == null ? null : listener.unfinished();
+    }
+
+    @Override
+    public Watermark resumeWatermark() {
+        return resumePoint().watermark();
     }
 
     @Override
@@ -718,7 +735,9 @@ public final class InputQueue implements RangeInput {
                 batch.fromOffset() == records.nextOffset() && readOffset < records.endOffset() && nextRecordBytes == 0;
         awaitedRecordBytes = 0;
         if (readOffset < records.nextOffset()) {
-            Watermark[] beforeAll = listener == null || rule == null ? null : new Watermark[records.count()];
+            BatchWatermarks beforeAll = listener == null || rule == null
+                    ? null
+                    : new BatchWatermarks(records.count(), readOfPartition != null);
             Share share = rule == null || start == null ? shareOf(batch) : timedShareOf(batch, rule, start, beforeAll);
             if (listener != null && start != null) {
                 listener.onRead(records, readOffset, share.untilOffset, beforeAll, share.count > 0);
@@ -787,7 +806,8 @@ public final class InputQueue implements RangeInput {
     /** Time has passed with no record, so the rise belongs to the present. */
     void raiseIdleWatermark(long watermark) {
         if (listener != null && !readWatermark.hasReached(watermark)) {
-            listener.onRaise(readOffset, readWatermark);
+            listener.onRaise(new ReadPoint(
+                    readOffset, readWatermark, readOfPartition == null ? readWatermark : readOfPartition));
         }
         raiseWatermark(watermark);
     }
@@ -809,7 +829,7 @@ public final class InputQueue implements RangeInput {
 
     /** @param beforeAll is filled with the watermark before each record, of any key */
     private Share timedShareOf(
-            InputBatch batch, WatermarkRule clock, Checkpoint from, Watermark @Nullable [] beforeAll) {
+            InputBatch batch, WatermarkRule clock, Checkpoint from, @Nullable BatchWatermarks beforeAll) {
         Records records = batch.records();
         int[] indices = new int[records.count()];
         Watermark[] beforeEach = new Watermark[indices.length];
@@ -848,7 +868,7 @@ public final class InputQueue implements RangeInput {
                 break;
             }
             if (beforeAll != null) {
-                beforeAll[i] = before;
+                beforeAll.set(i, before, readOfPartition == null ? before : readOfPartition);
             }
             if (ofPartition != null && readOfPartition != null) {
                 ofPartition[count] = readOfPartition;

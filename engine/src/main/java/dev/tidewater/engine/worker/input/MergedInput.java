@@ -283,6 +283,18 @@ public final class MergedInput implements RangeInput {
     }
 
     @Override
+    public Watermark resumeWatermark() {
+        long lowest = watermark();
+        for (SourceQueue source : sources) {
+            ReadPoint unfinished = source.queue.unfinished();
+            lowest = unfinished == null
+                    ? lowest
+                    : Math.min(lowest, unfinished.watermark().millis());
+        }
+        return Watermark.of(lowest);
+    }
+
+    @Override
     public SourcePlace placeOf(Records records, int index, Watermark ofRange) {
         for (Turn turn : turns) {
             InputQueue.Share share = turn.share;
@@ -342,13 +354,14 @@ public final class MergedInput implements RangeInput {
         List<AddedSource.Advance> advances = new ArrayList<>(sources.size() - 1);
         for (int i = 1; i < sources.size(); i++) {
             InputQueue queue = sources.get(i).queue;
+            ReadPoint point = queue.resumePoint();
             advances.add(new AddedSource.Advance(
                     sources.get(i).source,
-                    queue.position(),
-                    queue.watermark(),
+                    point.offset(),
+                    point.watermark().millis(),
                     queue.readEnds(),
                     queue.futureRecord(),
-                    sources.get(i).floorAtPosition(fetcher.layout().has(Feature.GROWTH_CUTS))));
+                    sources.get(i).floorAt(point, fetcher.layout().has(Feature.GROWTH_CUTS))));
         }
         return advances;
     }
@@ -359,7 +372,7 @@ public final class MergedInput implements RangeInput {
             InputQueue queue = sources.get(i).queue;
             SourcePosition position = sealed.added().get(i - 1).position();
             Optional<FutureRecord> future = queue.futureRecord();
-            if (queue.position() != position.offset()
+            if (queue.resumePoint().offset() != position.offset()
                     || (future.isPresent() && !position.futureRecords().contains(future.get()))) {
                 return true;
             }

@@ -50,6 +50,9 @@ public sealed interface RangeInput extends SourcePlace.Finder permits InputQueue
     /** The same, for those who may not need to know it exactly. */
     Watermark lazyWatermark();
 
+    /** The same, but no higher than where its sources would {@linkplain InputQueue#resumePoint resume}. */
+    Watermark resumeWatermark();
+
     /** With one source, the range's watermark is its partition's. */
     @Override
     default SourcePlace placeOf(Records records, int index, Watermark ofRange) {

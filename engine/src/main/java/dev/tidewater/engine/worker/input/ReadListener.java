@@ -1,20 +1,23 @@
 package dev.tidewater.engine.worker.input;
 
 import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.time.Watermark;
 import org.jspecify.annotations.Nullable;
 
 /** Hears of all that an {@link InputQueue} takes once it has started, also of the records of other ranges, since those raise its watermark too. */
 public interface ReadListener {
     /**
-     * @param before the watermark before each of the records, by its index; or null if the range has none
+     * @param before null if the range has no watermark
      * @param hasOwn whether any of them is queued
      */
-    void onRead(Records records, long fromOffset, long untilOffset, Watermark @Nullable [] before, boolean hasOwn);
+    void onRead(Records records, long fromOffset, long untilOffset, @Nullable BatchWatermarks before, boolean hasOwn);
 
-    /** The watermark is about to rise with no record, once the range has come to an offset. */
-    void onRaise(long offset, Watermark before);
+    /** The watermark is about to rise with no record, once the range has come to a point. */
+    void onRaise(ReadPoint before);
 
-    /** The queue has dropped its records, and reads from an offset on. */
-    void onStart(long offset);
+    /** The queue has dropped its records, and reads on from its {@linkplain InputQueue#resumePoint resume point}. */
+    void onStart();
+
+    /** The point before the first thing that it has yet to deal with, if the queue's position has passed that. Otherwise it is null. */
+    @Nullable
+    ReadPoint unfinished();
 }

@@ -42,13 +42,13 @@ final class SourceQueue {
     }
 
     /**
-     * For a checkpoint at its queue's position.
+     * For a checkpoint at its queue's resume point.
      *
      * @param mayBegin whether the job's level allows one for a source that has had none. The next growth needs its partition's watermark
      */
-    Optional<SourceFloor> floorAtPosition(boolean mayBegin) {
+    Optional<SourceFloor> floorAt(ReadPoint point, boolean mayBegin) {
         return floor.or(() -> Optional.of(SourceFloor.NONE).filter(_ -> mayBegin && queue.hasWatermark()))
-                .map(it -> it.advancedTo(queue.position(), queue.watermarkOfPartition()));
+                .map(it -> it.advancedTo(point.offset(), point.ofPartition().millis()));
     }
 
     /** The first batch with a record that has no turn. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** How far a range has processed its input. It stands still once the range has stopped, when the input itself is closed. */
+/** How far a range has processed its input, as a checkpoint has it. It stands still once the range has stopped, when the input itself is closed. */
 public final class RangePosition {
     private record Stop(long offset, long watermark, long homeWatermark, List<AddedSource.Advance> advances) {}
 
@@ -37,16 +37,16 @@ public final class RangePosition {
 
     /** In its own partition. */
     public long offset() {
-        return stop == null ? home.position() : stop.offset();
+        return stop == null ? home.resumePoint().offset() : stop.offset();
     }
 
     /** Of all its sources together. */
     public long watermark() {
-        return stop == null ? cap.apply(input.lazyWatermark()).millis() : stop.watermark();
+        return stop == null ? cap.apply(input.resumeWatermark()).millis() : stop.watermark();
     }
 
     public long homeWatermark() {
-        return stop == null ? cap.apply(home.lazyWatermark()).millis() : stop.homeWatermark();
+        return stop == null ? cap.apply(home.resumePoint().watermark()).millis() : stop.homeWatermark();
     }
 
     /** In each of its other sources. */

@@ -76,6 +76,9 @@ public final class TableGate implements Gate, Hold {
         if (progress != null) {
             joins.beginTurn(progress);
         }
+        if (turns != null) {
+            turns.catchUp();
+        }
     }
 
     @Override

@@ -99,7 +99,8 @@ public final class RangeCheckpoints {
 
     /** Where its sources must be read again from, if what is queued is dropped. */
     Checkpoint rereadFrom() {
-        return sealed.advancedTo(position.offset(), home.watermark())
+        return sealed.advancedTo(
+                        position.offset(), home.resumePoint().watermark().millis())
                 .withReadEnds(home.readEnds().stream())
                 .advancedBy(position.advances());
     }
@@ -134,7 +135,7 @@ public final class RangeCheckpoints {
     }
 
     void commitSoonIfAdvanced() {
-        if (home.position() != sealed.offset()
+        if (position.offset() != sealed.offset()
                 || input.hasAdvancedSince(sealed)
                 || !changes.isEmpty()
                 || input.awaitsCommit()
