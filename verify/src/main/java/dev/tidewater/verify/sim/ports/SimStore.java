@@ -250,7 +250,10 @@ public final class SimStore {
         private void call(String name) throws IOException {
             Weather weather = world.weather();
             nanosSpent += weather.strikes(Mishap.STORE_SLOW) ? world.longDelayNanos() / 4 : 3 * world.hopNanos();
-            if (hangs || refused.test(name) || !weather.connects(host, Weather.STORE) || weather.strikes(Mishap.STORE_ERROR)) {
+            if (hangs
+                    || refused.test(name)
+                    || !weather.connects(host, Weather.STORE)
+                    || weather.strikes(Mishap.STORE_ERROR)) {
                 nanosSpent += world.dice().uniform(0, 200 * Timeline.MILLIS);
                 throw new IOException("cannot reach the store for " + name);
             }
