@@ -81,7 +81,7 @@ final class LostDisk extends Scenario {
         Duration round = Duration.ofSeconds(Math.ceilDiv(options.meters, options.rate));
         run.load().give(new Cue.Sweep(options.meters, false, run.nextMicros(), round.toMillis()));
         run.watch("the first readings", Kind.WARM_UP, round);
-        run.awaitNoBacklog();
+        run.drain();
         run.load().give(new Cue.Live(run.nextMicros(), options.rate));
         for (int kill = 0; kill < kills.size(); kill++) {
             run.announce(run.narrator().warmUp());
