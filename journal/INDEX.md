@@ -487,6 +487,7 @@
 - [KN4b. A window's result in a backlog could see a later broadcast table](bugs/bug-KN4b-timer-in-a-backlog.md)
 - [KN4c. A timer in a backlog saw a later broadcast table if an added partition stood still](bugs/bug-KN4c-a-partition-that-stands-still.md)
 - [KN4d. After a crash or a move, a timer could see a later broadcast table](bugs/bug-KN4d-a-commit-ahead-of-its-steps.md)
+- [KN4e. After many batches of another range, a timer could see a later broadcast table](bugs/bug-KN4e-many-batches-of-another-range.md)
 - [KN5. One wrong time made the rest of a backlog late](bugs/bug-KN5-one-wrong-time.md)
 - [KN6. With idleAfter, the events of a sender that cannot send become late](bugs/bug-KN6-senders-that-cannot-send.md)
 - [KN9. A new job could miss that its table had grown](bugs/bug-KN9-missed-growth.md)

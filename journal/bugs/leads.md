@@ -4,6 +4,7 @@ Testers who had written none of the code suspected these, mostly by reading it. 
 Nearly every part that such testers looked at had bugs that the project's own checks had missed, and so had many of the fixes. Expect more where they did not look.
 
 **Tables and time**
+- While a checkpoint stops before a record whose turn is unknown, its time for unread input still goes by the range's position. For other ranges' records that are read again, it can be too late by the length of that wait.
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 
 **Remedies and upgrades**

@@ -240,6 +240,41 @@ class LookupsAfterAGrowthTest {
                         .toList());
     }
 
+    /** One key has all of a long backlog, so the other range reads many batches with no record of its own while the table is slow to answer. */
+    @Test
+    void aTimerThatAnotherRangesEventFiresSeesItsRowAfterManyBatchesOfThatRange() {
+        Staged job = new Staged(false, 1);
+        job.cluster.ensureWorkers(2);
+        job.pass(5);
+        job.operator.client().command(new Command.Rescale(2), _ -> {});
+        job.pass(30);
+        int keys = 8;
+        IntStream.range(0, keys).forEach(key -> job.send("k" + key, "2"));
+        job.pass(5);
+
+        List<Runnable> wakes = job.cluster.workers().stream()
+                .map(worker -> worker.loop().pause())
+                .toList();
+        // A read that was under way brings the first of these.
+        job.price("key", "2");
+        job.price("key", "2");
+        IntStream.range(0, 800).forEach(_ -> job.send("k0", LATE.repeat(100_000)));
+        job.pass(1);
+        job.price("key", "3");
+        job.send("k0", "3");
+        job.pass(1);
+        job.price("key", "4");
+        Runnable mend = job.cluster.kafka().stalls().fail(new Partition(StagedPrices.ROWS, 0));
+        wakes.forEach(Runnable::run);
+        job.pass(10);
+        mend.run();
+        job.pass(40);
+
+        assertThat(job.results().stream().filter(result -> result < 0))
+                .hasSize(keys)
+                .containsOnly(-2 * PER_ROUND + 3);
+    }
+
     private static void assertBacklogsAreLikeCalm(Function<StagedPrices.Outage, List<Long>> results) {
         List<Long> calm = results.apply(StagedPrices.Outage.NONE);
 

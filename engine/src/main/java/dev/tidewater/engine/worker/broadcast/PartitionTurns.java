@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * it notes the watermark before that record as a {@link TurnStep}. Other ranges' records count too, since they raise the same watermark.
  */
 final class PartitionTurns implements ReadListener {
-    /** Batches with none of the range's records are in no budget. Beyond so many, the last record of a row stands for all. */
+    /** Batches with none of the range's records are in no budget. With so many waiting for their turns, the range reads no further. */
     private static final int MAX_FOREIGN_BATCHES = 16;
 
     /** Something that the queue has taken, and whose turn is still to be found. */
@@ -72,7 +72,7 @@ final class PartitionTurns implements ReadListener {
     }
 
     /**
-     * A watermark that the clock has raised, or records that have been let go. It gets the cut of a poll that began afterwards.
+     * A watermark that the clock has raised. It gets the cut of a poll that began afterwards.
      *
      * @param offset it lies just after this
      */
@@ -136,29 +136,26 @@ final class PartitionTurns implements ReadListener {
         if (from >= until || !areGiven.getAsBoolean()) {
             return;
         }
-        if (hasOwn || (before != null && foreignBatches < MAX_FOREIGN_BATCHES)) {
+        if (hasOwn || before != null) {
             foreignBatches += hasOwn ? 0 : 1;
             pending.add(new Read(records, from, until, before, hasOwn));
             keepWindows();
-        } else if (before != null) {
-            addRaise(
-                    untilOffset,
-                    before.pointBefore(from, records.offsets()[from]).settled());
         }
+    }
+
+    @Override
+    public boolean isFull() {
+        return foreignBatches >= MAX_FOREIGN_BATCHES;
     }
 
     @Override
     public void onRaise(ReadPoint before) {
         if (areGiven.getAsBoolean()) {
-            addRaise(before.offset(), before);
+            // The first must not be put off for ever.
+            boolean isRepeat = pending.size() > 1 && pending.getLast() instanceof Raise;
+            ReadPoint lowest = isRepeat ? ((Raise) pending.removeLast()).point : before;
+            pending.add(new Raise(before.offset() - 1, lowest, cuts.askForCut()));
         }
-    }
-
-    private void addRaise(long untilOffset, ReadPoint before) {
-        // The first must not be put off for ever.
-        boolean isRepeat = pending.size() > 1 && pending.getLast() instanceof Raise;
-        ReadPoint lowest = isRepeat ? ((Raise) pending.removeLast()).point : before;
-        pending.add(new Raise(untilOffset - 1, lowest, cuts.askForCut()));
     }
 
     @Override

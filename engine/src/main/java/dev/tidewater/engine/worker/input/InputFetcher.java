@@ -413,7 +413,7 @@ public final class InputFetcher {
 
     /** Whether it reads more for a queue even if nothing is taken out. */
     public boolean readsOnFor(InputQueue queue) {
-        return hasRoomIn(queue) && queue.nextRecordBytes() == 0;
+        return hasRoomIn(queue) && !queue.isListenerFull() && queue.nextRecordBytes() == 0;
     }
 
     private boolean hasRoomIn(InputQueue queue) {
@@ -427,6 +427,7 @@ public final class InputFetcher {
         if (!mayTakeRecords(queue)
                 || deletedRows.isScanning(queue.partition())
                 || !(borrowsRoom || hasRoomIn(queue))
+                || queue.isListenerFull()
                 || queue.recordAwaitingTurn() != null
                 || now < queue.retryAtNanos) {
             return false;
@@ -584,6 +585,7 @@ public final class InputFetcher {
                     queue.contradictedBy(batch).ifPresent(end -> onContradiction(queue, end));
                     boolean paidFor = loan == null ? budget.hasRoomIn(queue) : loan.isFor(queue);
                     if (paidFor
+                            && !queue.isListenerFull()
                             && (queue.hasStarted() || !guardsTombstones(layout.stageOf(partition)))
                             && queue.queuedBytes() < 2L * queueBytes) {
                         queue.offer(batch, from.epoch());

@@ -413,6 +413,10 @@ public final class InputQueue implements RangeInput {
         return new ReadPoint(position(), lazyWatermark(), own == null ? lazyWatermark() : own);
     }
 
+    boolean isListenerFull() {
+        return listener != null && listener.isFull();
+    }
+
     @Nullable
     ReadPoint unfinished() {
         return listener == null ? null : listener.unfinished();

@@ -11,6 +11,9 @@ public interface ReadListener {
      */
     void onRead(Records records, long fromOffset, long untilOffset, @Nullable BatchWatermarks before, boolean hasOwn);
 
+    /** While it is, the queue takes no more batches. */
+    boolean isFull();
+
     /** The watermark is about to rise with no record, once the range has come to a point. */
     void onRaise(ReadPoint before);
 

@@ -8,9 +8,4 @@ import dev.tidewater.engine.time.Watermark;
  * @param watermark the source's, before the record at that offset
  * @param ofPartition the same by its partition's records alone, without the floor of a growth
  */
-public record ReadPoint(long offset, Watermark watermark, Watermark ofPartition) {
-    /** One that keeps no batch in memory. It may cost calls of the job's function. */
-    public ReadPoint settled() {
-        return new ReadPoint(offset, Watermark.of(watermark.millis()), Watermark.of(ofPartition.millis()));
-    }
-}
+public record ReadPoint(long offset, Watermark watermark, Watermark ofPartition) {}
