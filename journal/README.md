@@ -108,7 +108,7 @@ The sections below are a guide by topic. [The index](INDEX.md) is complete, and 
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
 - [Bills, orders and returns](decisions/bills-in-a-move.md)
 - [A weak old owner](decisions/weak-old-owners.md)
-- [What a miss costs the events around it](decisions/around-a-miss.md), and [keys ahead](decisions/keys-ahead.md)
+- [What a miss costs the events around it](decisions/around-a-miss.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Moves in turns](decisions/moves-in-turns.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)

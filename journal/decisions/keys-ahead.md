@@ -1,5 +1,8 @@
 # Keys ahead, and reads on the loop
 
+**This is not in the product.** It is whole at c50b7dbac, and was taken out again. It had shown no gain in latency, and six tests failed with it and pass without it:
+five cases of `RehearsalTest`, and `RestartsTest.aWorkerThatComesBackWhileItsFailoverIsUnderWayEndsIt`. Neither failure has been traced. The rest of this page describes that commit.
+
 ## The problem
 A move's first seconds, a herd and a billing run are all made of misses, and a miss cost far more than its read. We profiled the plain job on one worker of two cores,
 with 20,000 full histories in the page cache and a cache of 51 MiB. The machine was busy, so trust the shares more than the sums. These are µs, with the profiler on.

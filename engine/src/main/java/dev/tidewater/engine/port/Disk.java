@@ -4,20 +4,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** A worker's own files. They are only a cache: nothing is synced, and nothing is trusted without its checksum. */
 public interface Disk {
     /** Reads exactly this many bytes, or fails. */
     byte[] read(String name, long position, int length) throws IOException;
-
-    /**
-     * As {@link #read}, if the operating system has all those bytes in memory. Otherwise it returns null, as it may for any other reason
-     * too. It never waits for the device, so the loop may call it.
-     */
-    default byte @Nullable [] readIfCached(String name, long position, int length) {
-        return null;
-    }
 
     /** Creates the file if need be. Writing past its end leaves a hole, which reads as zeros. */
     void write(String name, long position, byte[] bytes, int length) throws IOException;

@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ports that fall silent when the thing using them ends. A fenced term or controller is dropped whole, so none of its
@@ -139,11 +138,6 @@ public final class Lifetime {
         @Override
         public byte[] read(String name, long position, int length) throws IOException {
             return outer.disk().read(name, position, length);
-        }
-
-        @Override
-        public byte @Nullable [] readIfCached(String name, long position, int length) {
-            return outer.disk().readIfCached(name, position, length);
         }
 
         @Override

@@ -156,9 +156,6 @@ public enum Feature {
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),
 
-    /** A new owner asks for the briefs of the keys that its input names. An older build would drop that request. */
-    BRIEFS_ON_DEMAND(3),
-
     /** Workers answer scans of a state. An older build would not know the request. */
     SCANS(3),
 

@@ -29,15 +29,6 @@ public sealed interface Request {
     /** @param first whether to send the rest of the key's working set too */
     record Touch(@Field(1) PageQuery query, @Field(2) boolean first) {}
 
-    /**
-     * Asks for the briefs of keys that input has named. Answered at once with {@link Response.Pages}, which has an entry for each key, in
-     * the same order. An entry leaves its key out, and is empty unless the key is in memory. It needs {@link Feature#BRIEFS_ON_DEMAND}.
-     */
-    @Case(1010)
-    record FetchBriefs(@Field(1) List<KeysOfEpoch> lists) implements OfSource {}
-
-    record KeysOfEpoch(@Field(1) Epoch epoch, @Field(2) List<byte[]> keys) {}
-
     /** The next piece of a span. Answered with {@link Response.Sections}. */
     @Case(2)
     record ReadSpan(@Field(1) Span span, @Field(2) long fromCommit) implements OfSource {}

@@ -152,8 +152,7 @@ public final class RpcEndpoint implements Network.Listener {
         Optional<JobId> sender = instance.isEmpty() ? job : Optional.empty();
         network.send(
                 peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), instance, request, sender)));
-        boolean isFetch = request instanceof Request.Fetch || request instanceof Request.FetchBriefs;
-        loop.schedule(timeout, () -> onTimeout(id, timeout, isFetch ? FETCH_EXTENSIONS : 0));
+        loop.schedule(timeout, () -> onTimeout(id, timeout, request instanceof Request.Fetch ? FETCH_EXTENSIONS : 0));
     }
 
     /** Fails the calls that wait for a peer, rather than let each run to its timeout. */
@@ -181,7 +180,7 @@ public final class RpcEndpoint implements Network.Listener {
     private static Optional<Tasks.Kind> kindOfTask(Request request, Response response) {
         Optional<Tasks.Kind> kind = switch (request) {
             case Request.ReadRun read when !read.awaited() -> Optional.of(Tasks.Kind.UPKEEP);
-            case Request.Fetch _, Request.FetchBriefs _ -> Optional.of(Tasks.Kind.LOCAL_WORK);
+            case Request.Fetch _ -> Optional.of(Tasks.Kind.LOCAL_WORK);
             default -> Optional.empty();
         };
         return kind.filter(_ -> ReplyCodec.payloadBytesOf(response) >= LARGE_PIECE_BYTES);

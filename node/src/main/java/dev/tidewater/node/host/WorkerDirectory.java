@@ -159,11 +159,6 @@ final class WorkerDirectory implements Disk, AutoCloseable {
     }
 
     @Override
-    public byte @Nullable [] readIfCached(String name, long position, int length) {
-        return disk.readIfCached(name, position, length);
-    }
-
-    @Override
     public void write(String name, long position, byte[] bytes, int length) throws IOException {
         try {
             disk.write(name, position, bytes, length);

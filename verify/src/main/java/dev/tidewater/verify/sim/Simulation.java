@@ -26,10 +26,6 @@ abstract class Simulation {
         this.seed = seed;
         this.scenario = draw.apply(dice.fork());
         this.world = World.create(dice, levelChange);
-        // A miss that the page cache answers parks no call, and most seeds should park many.
-        if (seed % 3 == 2) {
-            world.weather().cachePages(0.9, new Dice(~seed));
-        }
     }
 
     /** Throws a {@code Violation} if a promise is broken. */

@@ -108,8 +108,8 @@ class BurstsTest extends StagedMaps {
         IntStream.range(10, 30).forEach(key -> send(key, 500, 1));
         millisUntilAnswered();
 
-        // The first event comes in a read of its own.
-        assertThat(loadsByAnswer).containsExactly(2, 2 * 19);
+        // Only the first call starts in its turn, and so finds its misses one by one.
+        assertThat(loadsByAnswer).containsExactly(1, 2 * 19, 1);
     }
 
     private void sendBursts(int keys, int entries) {

@@ -8,9 +8,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Network.Lane;
@@ -20,7 +18,6 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.wire.ShuffleCompressor;
@@ -42,10 +39,9 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
- * A job, usually with one partition, whose keys each have a map, on workers that are a long round trip apart. At a low fixed transfer rate, a range that
+ * A job with one partition whose keys each have a map, on workers that are a long round trip apart. At a low fixed transfer rate, a range that
  * has moved stays unlanded for as long as a test likes. Every result is checked.
  */
 abstract class StagedMaps {
@@ -61,9 +57,6 @@ abstract class StagedMaps {
     /** The hosts that have answered with pages, once for each answer. */
     final List<String> pageSenders = new ArrayList<>();
 
-    /** The requests for briefs that had the keys of several ranges. */
-    int sharedRequests;
-
     long pageBytes;
     boolean losesWorkingSets;
     int workingSetPieces;
@@ -76,22 +69,11 @@ abstract class StagedMaps {
     private final long failoverMillis;
     private final Map<String, Map<Long, Long>> maps = new HashMap<>();
     private final Map<String, Long> digests = new HashMap<>();
-    private final int partitions;
-
-    /** For each partition, in order. */
-    private final List<Deque<Long>> expected;
+    private final Deque<Long> expected = new ArrayDeque<>();
 
     StagedMaps(Settings settings) {
-        this(settings, 1);
-    }
-
-    /** @param peak see {@link Scenario#ofFleet} */
-    StagedMaps(Settings settings, int peak) {
         failoverMillis = settings.transferBytesPerSecond() > 0 ? 600_000 : 20_000;
-        Scenario scenario = Scenario.ofFleet(peak, settings);
-        partitions = scenario.partitions();
-        expected =
-                Stream.<Deque<Long>>generate(ArrayDeque::new).limit(partitions).toList();
+        Scenario scenario = Scenario.ofFleet(1, settings);
         Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .keeping(DIGEST, MAP)
                 .writing(DIGESTS)
@@ -105,8 +87,7 @@ abstract class StagedMaps {
         Trace.silence();
         cluster.kafka().observe((partition, _, entry) -> {
             if (partition.topic().equals(DIGESTS.topic())) {
-                assertThat(Codecs.LONG.decode(entry.value(), 0, Long.BYTES))
-                        .isEqualTo(expected.get(partitionOf(entry.key())).poll());
+                assertThat(Codecs.LONG.decode(entry.value(), 0, Long.BYTES)).isEqualTo(expected.poll());
             }
         });
         cluster.tap((machine, ports) -> new Ports(
@@ -175,18 +156,17 @@ abstract class StagedMaps {
         Map<Long, Long> map = maps.computeIfAbsent(name, _ -> new HashMap<>());
         digests.put(
                 name, rewrite(digests.getOrDefault(name, 0L), first, count, at -> map.getOrDefault(at, 0L), map::put));
-        int partition = partitionOf(Codecs.STRING.encode(name));
-        expected.get(partition).add(digests.get(name));
+        expected.add(digests.get(name));
         Entry entry = new Entry(Codecs.STRING.encode(name), Codecs.STRING.encode(first + " " + count), List.of());
         cluster.kafka()
                 .partitions("in")
-                .get(partition)
+                .getFirst()
                 .produce(List.of(entry), world.timeline().wallMillis(), 0);
     }
 
     long millisUntilAnswered() {
         long millis = 0;
-        for (; !expected.stream().allMatch(Deque::isEmpty); millis++) {
+        for (; !expected.isEmpty(); millis++) {
             assertThat(millis).as("milliseconds without all results").isLessThan(300_000);
             runMillis(1);
         }
@@ -195,10 +175,6 @@ abstract class StagedMaps {
 
     void runMillis(long millis) {
         world.timeline().runFor(millis * Timeline.MILLIS);
-    }
-
-    private int partitionOf(byte[] key) {
-        return Keys.partition(Partitioner.MURMUR2, key, 0, key.length, partitions);
     }
 
     private static void process(String key, String event, Context context) {
@@ -245,11 +221,6 @@ abstract class StagedMaps {
                     ? compressor.decompress(it.reply())
                     : message;
             Response response = Message.FORMAT.decode(plain) instanceof Message.Reply reply ? reply.response() : null;
-            if (Message.FORMAT.decode(plain) instanceof Message.Call call
-                    && call.request() instanceof Request.FetchBriefs fetch
-                    && fetch.lists().size() > 1) {
-                sharedRequests++;
-            }
             long lateNanos = response == null ? 0 : delayMillis.applyAsLong(response) * Timeline.MILLIS;
             if (lateNanos > 0) {
                 ports.loop().schedule(lateNanos, () -> ports.network().send(peer, lane, message));

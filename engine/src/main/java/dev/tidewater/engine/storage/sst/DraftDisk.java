@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that remembers checksums of what is written to new runs. Between writing and uploading, the disk has the only
@@ -54,11 +53,6 @@ public final class DraftDisk implements Disk {
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
         return disk.read(name, position, length);
-    }
-
-    @Override
-    public byte @Nullable [] readIfCached(String name, long position, int length) {
-        return disk.readIfCached(name, position, length);
     }
 
     @Override

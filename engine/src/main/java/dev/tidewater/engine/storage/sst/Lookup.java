@@ -142,8 +142,6 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 cells.add(cell);
                 if (beforeUntil) {
                     merge.addFollowing(cells, CellNames.earlier(query.until(), end), query.wantedBytes());
-                } else {
-                    merge.addFollowing(cells, end, query.aheadBytes());
                 }
             } else {
                 break;

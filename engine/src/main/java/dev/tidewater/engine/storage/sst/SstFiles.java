@@ -152,20 +152,6 @@ public final class SstFiles {
         return loadFrom(readersOf(layersOf(query, newestFirst), false), query, Optional.of(tasks));
     }
 
-    /** As {@link #load}, but it gives no pages unless the answer is short and the page cache has its blocks. The loop may call it. */
-    public List<Page> loadAtOnce(List<SstView> newestFirst, PageQuery query) {
-        SstReader.Allowance allowance = new SstReader.Allowance();
-        List<SstReader> readers = new ArrayList<>();
-        for (SstView layer : layersOf(query, newestFirst)) {
-            readers.add(new SstReader(layer, copies, cache, entryFilters, true, allowance));
-        }
-        try {
-            return readFrom(readers, query, SCAN_PAGE_BYTES);
-        } catch (SstReader.NotCached | IOException e) {
-            return List.of();
-        }
-    }
-
     /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
     public final class LoadBatch {
         private final IdentityHashMap<SstView, SstReader> readers = new IdentityHashMap<>();
@@ -394,6 +380,6 @@ public final class SstFiles {
     }
 
     private SstReader readerOf(SstView layer, boolean nearby) {
-        return new SstReader(layer, copies, cache, entryFilters, nearby && !copies.isLocal(layer), null);
+        return new SstReader(layer, copies, cache, entryFilters, nearby && !copies.isLocal(layer));
     }
 }

@@ -86,11 +86,6 @@ public final class CachedKey implements KeyHandle {
     }
 
     @Override
-    public boolean isLoading() {
-        return loads != null;
-    }
-
-    @Override
     public @Nullable Unencoded<?> held() {
         return held;
     }
@@ -153,11 +148,6 @@ public final class CachedKey implements KeyHandle {
     /** For a map entry that none of its pages covers. A key that has none had better load, which often brings all of it. */
     boolean surelyLacks(byte[] name) {
         return pageCount() > 0 && share.source.isSurelyAbsent(key, name);
-    }
-
-    @Nullable
-    LoadedPages loadAtOnce(PageQuery query, boolean mustCache) {
-        return share.loader.loadAtOnce(this, query, mustCache);
     }
 
     int pageCount() {

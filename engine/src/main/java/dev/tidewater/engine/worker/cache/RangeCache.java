@@ -60,7 +60,7 @@ public final class RangeCache implements StateBackend {
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
         this.bulkLoads = new BulkLoads(memory);
-        this.share = new CacheShare(memory, source, this::loadAtOnce);
+        this.share = new CacheShare(memory, source);
         this.table = new KeyTable(share);
         this.evictor = new Evictor(table, share);
         this.prefetches = new Prefetches(this, source::isAtHand, source::takePrefetchTurn);
@@ -93,13 +93,6 @@ public final class RangeCache implements StateBackend {
     }
 
     @Override
-    public boolean lacks(int hash, byte[] bytes, int offset, int length) {
-        int slot = table.slotOf(hash, bytes, offset, length);
-        CachedKey key = slot == KeyTable.NONE ? null : table.at(slot);
-        return slot == KeyTable.NONE || (key != null && key.isCold());
-    }
-
-    @Override
     public void apply(KeyHandle handle, WriteSet writes, long commit) {
         CachedKey key = own(handle);
         if (commit < lastCommit || writes.unencoded() != null) {
@@ -118,62 +111,31 @@ public final class RangeCache implements StateBackend {
     }
 
     @Override
-    public void loadKey(KeyHandle handle, List<PageQuery> likely, Runnable then) {
+    public void loadTogether(KeyHandle handle, List<PageQuery> queries, Runnable then) {
         CachedKey key = own(handle);
-        if (key.loads == null && share.source.mayHaveBrief(key.hash)) {
-            PageQuery first = likely.getFirst().withKey(key.key);
-            PageLoad load = newLoad(key, first);
-            load.wantsBrief = true;
-            start(key, load, readAhead.extend(key.hash, first));
-        }
-        if (key.loads == null || !key.loads.getFirst().wantsBrief) {
-            loadTogether(key, likely, then);
-            return;
-        }
-        key.loads.getFirst().waiters.add(_ -> {
-            if (key.isCold()) {
-                loadTogether(key, likely, then);
-            } else {
-                then.run();
-            }
-        });
-    }
-
-    private void loadTogether(CachedKey key, List<PageQuery> likely, Runnable then) {
         boolean isLoading = key.loads != null;
-        int[] left = {likely.size()};
+        int[] left = {queries.size()};
         Consumer<Loaded> count = _ -> {
             if (--left[0] == 0) {
                 then.run();
             }
         };
-        for (PageQuery ofAnyKey : likely) {
-            PageQuery query = ofAnyKey.withKey(key.key);
+        for (PageQuery query : queries) {
             joinOrStart(isLoading ? loadToJoin(key, query) : null, key, query, true, count);
         }
     }
 
-    /** Null if the call must wait. */
-    private @Nullable LoadedPages loadAtOnce(CachedKey key, PageQuery query, boolean mustCache) {
-        if (isClosed() || loadToJoin(key, query) != null) {
-            return null;
-        }
-        PageQuery extended = readAhead.extend(key.hash, query);
-        List<Page> pages = share.source.loadAtOnce(extended, key.hash, key.pageCount() == 0);
-        return pages.isEmpty() ? null : take(key, mustCache, extended, pages);
-    }
-
-    private PageLoad newLoad(CachedKey key, PageQuery query) {
-        // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
-        return new PageLoad(query, hasEvictedWrites(key.hash) ? evictor.snapshotThrough() : 0);
-    }
-
     private void joinOrStart(
             @Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<Loaded> then) {
-        PageLoad load = joined == null ? newLoad(key, query) : joined;
+        PageLoad load = joined;
+        boolean isNew = load == null;
+        if (load == null) {
+            // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
+            load = new PageLoad(query, hasEvictedWrites(key.hash) ? evictor.snapshotThrough() : 0);
+        }
         load.mustCache |= mustCache;
         load.waiters.add(then);
-        if (joined == null) {
+        if (isNew) {
             start(key, load, readAhead.extend(key.hash, query));
         }
     }
@@ -366,12 +328,6 @@ public final class RangeCache implements StateBackend {
         return slot < table.capacity() ? slot : -1;
     }
 
-    @Override
-    public @Nullable PackedKey briefOf(byte[] bytes, int maxBytes) {
-        int slot = table.slotOf(Keys.hash(bytes), bytes);
-        return slot == KeyTable.NONE ? null : export(slot, maxBytes, WorkingSetPart.BRIEF);
-    }
-
     private @Nullable PackedKey export(int slot, int maxBytes, WorkingSetPart part) {
         CachedKey key = table.at(slot);
         if (key == null) {
@@ -445,11 +401,11 @@ public final class RangeCache implements StateBackend {
             return null;
         }
         for (PageLoad load : key.loads) {
-            if (load.startsLike(query)) {
+            if (key.pageCount() == 0 || load.startsLike(query)) {
                 return load;
             }
         }
-        return key.pageCount() == 0 ? key.loads.getFirst() : null;
+        return null;
     }
 
     private void start(CachedKey key, PageLoad load, PageQuery query) {
@@ -459,31 +415,21 @@ public final class RangeCache implements StateBackend {
         }
         key.loads.add(load);
         loadsInFlight++;
-        Consumer<List<Page>> onLoaded = pages -> {
+        share.source.load(query, key.hash, firstTouch, pages -> {
             loadsInFlight--;
             if (isClosed()) {
                 return;
             }
-            LoadedPages loaded = load.wantsBrief ? takeBrief(key, pages) : take(key, load.mustCache, query, pages);
+            LoadedPages loaded = take(key, load, query, pages);
             List<PageLoad> loads = Objects.requireNonNull(key.loads);
             loads.remove(load);
             key.loads = loads.isEmpty() ? null : loads;
             load.waiters.forEach(waiter -> waiter.accept(loaded));
-        };
-        if (load.wantsBrief) {
-            share.source.loadBrief(query, key.hash, onLoaded);
-        } else {
-            share.source.load(query, key.hash, firstTouch, onLoaded);
-        }
-    }
-
-    private LoadedPages takeBrief(CachedKey key, List<Page> pages) {
-        inherit(key, pages);
-        return LoadedPages.NONE;
+        });
     }
 
     /** @param pages the answer as an unbroken row, and then perhaps other pages of the key */
-    private LoadedPages take(CachedKey key, boolean mustCache, PageQuery query, List<Page> pages) {
+    private LoadedPages take(CachedKey key, PageLoad load, PageQuery query, List<Page> pages) {
         int row = 0;
         int bytes = 0;
         do {
@@ -493,7 +439,7 @@ public final class RangeCache implements StateBackend {
         // It rises at once and falls slowly, since too low a guess costs memory and too high a one only a little time.
         usualLoadBytes = Math.max(usualLoadBytes + (bytes - usualLoadBytes) / 16, bytes / 2 + 1);
         boolean keep =
-                readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes, memory.isNearlyFull()) || mustCache;
+                readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes, memory.isNearlyFull()) || load.mustCache;
         loadedBytes += keep ? bytes : 0;
         List<CachedPage> pieces = new ArrayList<>(2);
         for (Page page : pages.subList(0, row)) {

@@ -52,12 +52,6 @@ public final class StateAccess implements CallState {
     private static final int MAX_PREFETCHED_CELL_BYTES = 128;
     private static final int MAX_PREFETCHES = 8;
 
-    /** A call that has loaded more without a wait is parked all the same, so that the loop can do other things and the cache can evict. */
-    private static final int MAX_BYTES_AT_ONCE = 128 << 10;
-
-    /** A load counts for the block that it reads, besides what it brings. */
-    private static final int BYTES_PER_LOAD = 4 << 10;
-
     private static final byte[] NO_CELLS = {};
     private static final CachedKey NO_KEY = new CachedKey(CellNames.FIRST, 0);
 
@@ -98,7 +92,6 @@ public final class StateAccess implements CallState {
     private long bytesRead;
     private long copiedBytes;
     private long walkedBytes;
-    private long bytesAtOnce;
     private boolean keyIsHot;
     private boolean peeks;
     private boolean isOverEarlierWrites;
@@ -128,7 +121,6 @@ public final class StateAccess implements CallState {
         bytesRead = 0;
         copiedBytes = 0;
         walkedBytes = 0;
-        bytesAtOnce = 0;
         dropLoaded();
         prefetches.clear();
         if (!listWalks.isEmpty()) {
@@ -376,7 +368,7 @@ public final class StateAccess implements CallState {
             page = key.bulk.pageForScan(query);
         }
         while (page == null) {
-            loaded = load(query);
+            loaded = LoadedPages.of(misses.await(query));
             page = loaded.answering(key, query);
         }
         return page;
@@ -418,19 +410,8 @@ public final class StateAccess implements CallState {
     private @Nullable CachedPage load(byte[] from, byte[] until, int wantedBytes, boolean readAhead) {
         // A call that keeps missing is walking through its state, so it gets more each time.
         int aheadBytes = readAhead ? (int) Math.min(1 + 3 * walkedBytes, MAX_LOAD_BYTES) : 0;
-        loaded = load(new PageQuery(key.key, from, until, wantedBytes, aheadBytes));
+        loaded = LoadedPages.of(misses.await(new PageQuery(key.key, from, until, wantedBytes, aheadBytes)));
         return find(from);
-    }
-
-    private LoadedPages load(PageQuery query) {
-        boolean willRunAgain = peeks || isOverEarlierWrites;
-        LoadedPages pages = bytesAtOnce < MAX_BYTES_AT_ONCE ? key.loadAtOnce(query, willRunAgain) : null;
-        if (pages == null) {
-            bytesAtOnce = 0;
-            return LoadedPages.of(misses.await(query));
-        }
-        bytesAtOnce += BYTES_PER_LOAD + pages.bytes();
-        return pages;
     }
 
     /** @param isPlace whether the name says where in a map the key is at work, as that of a value or a whole scan does not */

@@ -57,9 +57,7 @@ public final class InputQueue implements RangeInput {
         Watermark @Nullable [] ofPartition;
 
         int taken;
-
-        private int seenForCalls;
-        private int seenForKeys;
+        int seen;
 
         Share(
                 InputBatch batch,
@@ -78,19 +76,6 @@ public final class InputQueue implements RangeInput {
 
         long offsetOf(int record) {
             return batch.records().offsets()[indices[record]];
-        }
-
-        int see(Seeker seeker) {
-            int next = nextUnseen(seeker);
-            switch (seeker) {
-                case CALLS -> seenForCalls = next + 1;
-                case KEYS -> seenForKeys = next + 1;
-            }
-            return next;
-        }
-
-        int nextUnseen(Seeker seeker) {
-            return Math.max(taken, seeker == Seeker.CALLS ? seenForCalls : seenForKeys);
         }
 
         /** The watermark after one of them, unless it is known not to raise that. */
@@ -528,13 +513,14 @@ public final class InputQueue implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Seeker seeker, Predicate<InputBatch> isReady, Lookout lookout) {
+    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
         for (Share share : shares) {
-            if (share.nextUnseen(seeker) < share.count && !isReady.test(share.batch)) {
+            share.seen = Math.max(share.seen, share.taken);
+            if (share.seen < share.count && !isReady.test(share.batch)) {
                 return;
             }
-            while (share.nextUnseen(seeker) < share.count) {
-                int next = share.see(seeker);
+            while (share.seen < share.count) {
+                int next = share.seen++;
                 Watermark watermark = share.before == null ? readWatermark : share.before[next];
                 int index = share.indices[next];
                 if (!lookout.see(

@@ -251,14 +251,15 @@ public final class MergedInput implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Seeker seeker, Predicate<InputBatch> isReady, Lookout lookout) {
+    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
         for (Turn turn : turns) {
             InputQueue.Share share = turn.share;
-            if (share.nextUnseen(seeker) < turn.until && !isReady.test(share.batch)) {
+            share.seen = Math.max(share.seen, share.taken);
+            if (share.seen < turn.until && !isReady.test(share.batch)) {
                 return;
             }
-            while (share.nextUnseen(seeker) < turn.until) {
-                int next = share.see(seeker);
+            while (share.seen < turn.until) {
+                int next = share.seen++;
                 if (!lookout.see(
                         share.batch,
                         share.indices[next],

@@ -33,7 +33,6 @@ public final class MigrationSource {
     private static final int MAX_ANSWER_BYTES = 4 << 20;
 
     private static final int LARGEST_PIECE_BYTES = 16 << 20;
-    private static final byte[] NO_BYTES = {};
 
     private final MigrationContext context;
     private final Function<Epoch, Optional<RangeState>> closedEpochs;
@@ -67,7 +66,6 @@ public final class MigrationSource {
                                 state.backend(),
                                 fetch.touches(),
                                 state.openFetches().add(reply)));
-            case Request.FetchBriefs fetch -> reply.accept(briefs(fetch));
             case Request.ReadSpan read ->
                 givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> sections(state, read));
             case Request.ReadWorkingSet read ->
@@ -98,24 +96,6 @@ public final class MigrationSource {
         closedEpochs
                 .apply(epoch)
                 .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
-    }
-
-    /** The keys of an epoch that it has no copy of get empty entries too. Their asker is declined when it fetches them. */
-    private Response briefs(Request.FetchBriefs fetch) {
-        List<PackedKey> briefs = new ArrayList<>();
-        int bytes = 0;
-        for (Request.KeysOfEpoch list : fetch.lists()) {
-            RangeState state = closedEpochs.apply(list.epoch()).orElse(null);
-            for (byte[] key : list.keys()) {
-                PackedKey brief = state == null || bytes >= MAX_ANSWER_BYTES
-                        ? null
-                        : state.backend().briefOf(key, WORKING_SET_BYTES_PER_KEY);
-                byte[] pages = brief == null ? NO_BYTES : brief.pages();
-                briefs.add(new PackedKey(NO_BYTES, pages));
-                bytes += pages.length;
-            }
-        }
-        return new Response.Pages(briefs);
     }
 
     private void fetch(StateBackend backend, List<Request.Touch> touches, Consumer<Response> reply) {

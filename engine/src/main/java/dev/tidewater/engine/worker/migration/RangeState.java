@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Ancestor;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
@@ -42,41 +41,7 @@ public final class RangeState {
         @Override
         public void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then) {
             loadedKeys += firstTouch ? 1 : 0;
-            RangeState.this.load(query, hash, firstTouch, false, then);
-        }
-
-        @Override
-        public List<Page> loadAtOnce(PageQuery query, int hash, boolean firstTouch) {
-            if (!lineage.isReadable() || !isAtHand(hash)) {
-                return List.of();
-            }
-            List<Page> pages = context.term().localFiles().files().loadAtOnce(lineage.readableState(), query);
-            if (!pages.isEmpty()) {
-                loadedKeys += firstTouch ? 1 : 0;
-                context.term().counters().misses++;
-                context.term().ports().witness().saw(CoverageMark.LOADED_AT_ONCE);
-            }
-            return pages;
-        }
-
-        /** Once all briefs have come, a key that memory lacks is most likely not in the old owner's either. */
-        @Override
-        public boolean mayHaveBrief(int hash) {
-            return !workingSet.hasBriefs()
-                    && context.term().features().has(Feature.BRIEFS_ON_DEMAND)
-                    && isRemote(hash)
-                    && !mayHaveLocally(hash);
-        }
-
-        @Override
-        public void loadBrief(PageQuery likely, int hash, Consumer<List<Page>> then) {
-            RangeState.this.load(likely, hash, true, true, pages -> {
-                if (!pages.isEmpty()) {
-                    loadedKeys++;
-                    context.term().ports().witness().saw(CoverageMark.BRIEF_FETCHED);
-                }
-                then.accept(pages);
-            });
+            RangeState.this.load(query, hash, firstTouch, then);
         }
 
         /** Until the inherited spans have been folded, the runs lack the last writes of earlier owners. */
@@ -397,7 +362,7 @@ public final class RangeState {
         parked.forEach(Runnable::run);
     }
 
-    private void load(PageQuery query, int hash, boolean first, boolean wantsBrief, Consumer<List<Page>> then) {
+    private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
         if (closed) {
             return;
         }
@@ -408,7 +373,7 @@ public final class RangeState {
             }
             then.accept(pages);
         };
-        boolean isRemote = isRemote(hash);
+        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
         if (!local && backend.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
@@ -420,25 +385,21 @@ public final class RangeState {
             }
             RemoteMiss.Fallback fallback =
                     (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
-            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, wantsBrief, fallback, loaded);
+            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, fallback, loaded);
             if (mayHaveLocally(hash)) {
                 readRuns(
                         query,
                         first,
                         () -> true,
                         loaded,
-                        () -> load(query, hash, first, wantsBrief, then),
+                        () -> load(query, hash, first, then),
                         () -> firstTouch.fetch(miss));
             } else {
                 firstTouch.fetch(miss);
             }
         } else {
-            readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, wantsBrief, then));
+            readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, then));
         }
-    }
-
-    private boolean isRemote(int hash) {
-        return sources.hasPredecessorOf(hash) && mayFetch(hash);
     }
 
     private void readRunsOrWait(

@@ -27,9 +27,6 @@ public interface StateBackend extends WorkingSet {
         return open(Keys.hash(bytes), bytes, 0, bytes.length);
     }
 
-    /** Whether a key may be {@linkplain KeyHandle#isCold cold}. It is cheaper than to open one that is not. */
-    boolean lacks(int hash, byte[] bytes, int offset, int length);
-
     /** Whether memory, or a load that has just ended, can answer the start of a query. */
     boolean knows(KeyHandle key, Loaded loaded, PageQuery query);
 
@@ -82,12 +79,8 @@ public interface StateBackend extends WorkingSet {
         load(key, query, true, _ -> then.run());
     }
 
-    /**
-     * Loads what a call is likely to read of a cold key, or joins the loads that are doing so. Runs an action when they have ended.
-     *
-     * @param likely at least one query, of any key. They do not wait for each other.
-     */
-    void loadKey(KeyHandle key, List<PageQuery> likely, Runnable then);
+    /** As {@link #load}, for queries that are unlikely to answer each other. They do not wait for the first of them. */
+    void loadTogether(KeyHandle key, List<PageQuery> queries, Runnable then);
 
     /**
      * May load all of the map in which a retained key has just missed again. Nothing waits for it.

@@ -11,7 +11,6 @@ import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
-import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.ParkedCopies;
 import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.state.WriteSet;
@@ -20,6 +19,7 @@ import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,14 +44,14 @@ final class CallRunner {
     private final Predicate<PendingCall> followsOnlyEvents;
     private final Predicate<PendingCall> isEarly;
     private final Consumer<PendingCall> onWoken;
-    private final KeysAhead keysAhead;
+    private final UsualMisses missesOfEvents = new UsualMisses();
+    private final UsualMisses missesOfTimers = new UsualMisses();
     private long requestCount;
 
     /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
     CallRunner(
             TaskContext taskContext,
             StateBackend backend,
-            KeysAhead keysAhead,
             int partition,
             Epoch epoch,
             Supplier<JobCall<?, ?>> newCall,
@@ -64,7 +64,6 @@ final class CallRunner {
         this.stages = taskContext.stages();
         this.witness = taskContext.termContext().ports().witness();
         this.backend = backend;
-        this.keysAhead = keysAhead;
         this.copies = taskContext.termContext().memory().parkedCopies();
         this.partition = partition;
         this.parts = new PartitionParts(taskContext);
@@ -136,20 +135,20 @@ final class CallRunner {
 
     /** Returns whether a call that has not been started now waits for the pages that it is likely to need. */
     private boolean loadsBeforeStart(PendingCall pending) {
-        KeyHandle key = pending.key.cached;
-        if (pending.startsCold || !key.isCold()) {
+        if (pending.coldStart == null && pending.key.cached.isCold()) {
+            pending.coldStart = (pending.work instanceof OfEvent ? missesOfEvents : missesOfTimers).newCall();
+        }
+        List<PageQuery> queries =
+                pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(backend, pending.key.cached);
+        if (queries.isEmpty()) {
             return false;
         }
-        pending.startsCold = true;
-        UsualMisses usual = keysAhead.missesOf(pending.work);
-        if (usual.queries().isEmpty() || (!key.isLoading() && usual.wantsSample())) {
-            pending.sample = usual.newSample();
-            return false;
-        }
+        queries.forEach(_ -> witness.saw(CoverageMark.LOADED_BEFORE_CALL));
+        taskContext.termContext().counters().misses += queries.size();
         pending.version = pending.key.version;
-        pending.outcome = new Outcome.Missed(usual.queries().getFirst().withKey(key.bytes()));
+        pending.outcome = new Outcome.Missed(queries.getFirst());
         pending.phase = Phase.WAITING;
-        keysAhead.load(key, usual, () -> {
+        backend.loadTogether(pending.key.cached, queries, () -> {
             if (isStillWaiting(pending, 0)) {
                 pending.phase = Phase.WOKEN;
                 onWoken.accept(pending);
@@ -177,7 +176,7 @@ final class CallRunner {
         pending.attempts++;
         pending.version = pending.key.version;
         // Pinning opens a flat key, which costs more than most calls do. A first attempt is seldom repeated.
-        if (pending.attempts > 1 || pending.peeks || pending.rehearses || pending.startsCold) {
+        if (pending.attempts > 1 || pending.peeks || pending.rehearses || pending.coldStart != null) {
             call.pinWhatItReads();
         }
         return switch (pending.work) {
@@ -263,9 +262,9 @@ final class CallRunner {
             case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
                 pending.hasEnded = true;
                 call.dropReplies();
-                if (pending.sample != null) {
-                    pending.sample.onEnded();
-                    pending.sample = null;
+                if (pending.coldStart != null) {
+                    pending.coldStart.onEnded();
+                    pending.coldStart = null;
                 }
                 if (pending.rehearses) {
                     endRehearsal(pending, call);
@@ -297,14 +296,11 @@ final class CallRunner {
             return;
         }
         taskContext.termContext().counters().misses++;
-        if (pending.sample == null) {
-            keysAhead.missesOf(pending.work).onUnforeseenMiss();
-        }
         boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
         backend.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
-                if (pending.sample != null) {
-                    pending.sample.onMissAnswered(query, pages);
+                if (pending.coldStart != null) {
+                    pending.coldStart.onMissAnswered(query, pages);
                 }
                 call.onLoaded(query, pages);
                 wake(pending, call);

@@ -64,7 +64,6 @@ final class CallWindow implements StartedCalls {
     private final @Nullable RangeLookups lookups;
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
-    private final KeysAhead keysAhead;
     private final CallRunner runner;
     private final int[] nextHashes = new int[EVENTS_PER_SEARCH];
 
@@ -113,11 +112,9 @@ final class CallWindow implements StartedCalls {
         this.clock = clock;
         this.keys = keys;
         this.calls = new PendingCalls(taskContext, input, timers, tables::cap);
-        this.keysAhead = new KeysAhead(taskContext, input, backend, keys, calls.eventShare);
         this.runner = new CallRunner(
                 taskContext,
                 backend,
-                keysAhead,
                 partition,
                 epoch,
                 this::borrowCall,
@@ -182,11 +179,6 @@ final class CallWindow implements StartedCalls {
         }
         InputBatch batch = input.headBatch();
         Watermark watermark = keys.watermarkForEventOf(key, tables.headWatermark());
-        if (keysAhead.shouldAwait(key)) {
-            pending = calls.addEvent(key, batch, input.headIndex(), input.headRank(), watermark, times);
-            pending.awaitsJudgement = input.headAwaitsJudgement();
-            return takeTurn(pending, hot);
-        }
         if (input.headAwaitsJudgement()) {
             running.markJudging(spare);
         }
@@ -280,14 +272,10 @@ final class CallWindow implements StartedCalls {
         discard(calls.of(timer));
     }
 
-    /** Keeps the loads of cold keys ahead of their calls, and uses the head's wait. Returns whether it stopped for want of time. */
+    /** Uses the head's wait. Returns whether it stopped for want of time. */
     boolean runAhead(long deadlineNanos) {
-        // The events behind it have their keys by the time that it has its own, and are then cheapest to run in order.
-        boolean onlyAwaitsKey =
-                head != null && head.awaitsItsKey() && head.work instanceof PendingCall.OfEvent && calls.size() == 1;
-        boolean hasMoreToScan = (onlyAwaitsKey || keysAhead.isAhead()) && keysAhead.scan();
-        if (onlyAwaitsKey || headWaitsFor() == null) {
-            return hasMoreToScan;
+        if (headWaitsFor() == null) {
+            return false;
         }
         searchTimersIfDue();
         do {
@@ -306,7 +294,6 @@ final class CallWindow implements StartedCalls {
     void close() {
         calls.all().forEach(this::discard);
         calls.forgetLastEventRank();
-        keysAhead.clear();
     }
 
     /** Its caller would take that one's writes and outputs for this call's. */
@@ -421,30 +408,29 @@ final class CallWindow implements StartedCalls {
     private boolean searchEvents() {
         long before = calls.lastEventRank();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
-            input.lookAhead(
-                    RangeInput.Seeker.CALLS, tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
-                        if (rank > before && calls.lastEventRank() == before) {
-                            warmFrom(batch, index);
-                        }
-                        KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
-                        if (key != null) {
-                            PendingCall pending = calls.addEvent(
-                                    key,
-                                    batch,
-                                    index,
-                                    rank,
-                                    keys.watermarkForEventOf(key, watermark),
-                                    clock.before(batch, index));
-                            pending.awaitsJudgement = awaitsJudgement;
-                            if (foresight != null) {
-                                foresight.onEventFound(pending, watermark);
-                            }
-                            if (pending.key.events.size() == 1 || pending.key.misses) {
-                                enqueue(pending, eventsToStart);
-                            }
-                        }
-                        return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
-                    });
+            input.lookAhead(tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
+                if (rank > before && calls.lastEventRank() == before) {
+                    warmFrom(batch, index);
+                }
+                KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
+                if (key != null) {
+                    PendingCall pending = calls.addEvent(
+                            key,
+                            batch,
+                            index,
+                            rank,
+                            keys.watermarkForEventOf(key, watermark),
+                            clock.before(batch, index));
+                    pending.awaitsJudgement = awaitsJudgement;
+                    if (foresight != null) {
+                        foresight.onEventFound(pending, watermark);
+                    }
+                    if (pending.key.events.size() == 1 || pending.key.misses) {
+                        enqueue(pending, eventsToStart);
+                    }
+                }
+                return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
+            });
         }
         return calls.lastEventRank() != before;
     }

@@ -85,10 +85,6 @@ final class PendingCalls {
         return events.isEmpty() && byTimer.isEmpty();
     }
 
-    int size() {
-        return events.size() + byTimer.size();
-    }
-
     int timerCount() {
         return byTimer.size();
     }
