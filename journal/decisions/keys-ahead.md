@@ -1,7 +1,7 @@
 # Keys ahead, and reads on the loop
 
 **This is not in the product.** It is whole at c50b7dbac, and was taken out again. It had shown no gain in latency, and six tests failed with it and pass without it:
-five cases of `RehearsalTest`, and `RestartsTest.aWorkerThatComesBackWhileItsFailoverIsUnderWayEndsIt`. Neither failure has been traced. The rest of this page describes that commit.
+five cases of `RehearsalTest`, and `RestartsTest.aWorkerThatComesBackWhileItsFailoverIsUnderWayEndsIt`. In the second, the failover had ended before the worker came back. The first has not been traced. The rest of this page describes that commit.
 
 ## The problem
 A move's first seconds, a herd and a billing run are all made of misses, and a miss cost far more than its read. We profiled the plain job on one worker of two cores,

@@ -222,9 +222,7 @@ public final class FailureDetector {
 
     /** A quota or a refusal that holds a worker back would hold back its finisher too, and a failover only adds to the trouble. */
     private boolean isStuck(Report report) {
-        return report.stalledMillis() >= context.settings().failureTimeout().toMillis()
-                && !report.throttled()
-                && (report.stuckOutputs().isEmpty() || !report.outputRefused());
+        return heartbeats.isStalled(report) && (report.stuckOutputs().isEmpty() || !report.outputRefused());
     }
 
     /** Fencing a worker whose broker is sick gains nothing, so being stuck counts against it only while this controller gets through to its journal, and to the outputs that it waits for. */

@@ -405,7 +405,7 @@ public final class HeartbeatTracker {
                 && !context.state().isOutdated(member);
     }
 
-    private boolean isStalled(Report report) {
+    boolean isStalled(Report report) {
         return report.stalledMillis() >= context.settings().failureTimeout().toMillis() && !report.throttled();
     }
 
