@@ -398,6 +398,7 @@
 - [I7. A first call to a distant broker could fail with "no leader"](bugs/bug-I7-no-leader-from-an-earlier-question.md)
 - [IW1. The wait for senders was counted from an outage's last failed read](bugs/bug-IW1-wait-counted-from-the-last-failure.md)
 - [IW2. A restart with empty disks waited for workers that were all there](bugs/bug-IW2-restart-waits-for-nobody.md)
+- [IW9. The alarms' simulation gave up during a new owner's wait for senders](bugs/bug-IW9-alarms-give-up-during-the-wait-for-senders.md)
 - [J1. Sorting sets in JSON broke sound types](bugs/bug-J1-sorted-sets-broke-sound-types.md)
 - [J2. A flow with two branches failed on records with no usable hash](bugs/bug-J2-fingerprint-needs-a-hash.md)
 - [JB1. A new job skipped rows that were deleted later](bugs/bug-JB1-deleted-rows-skipped.md)
