@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.verify.sim.cluster.Machine;
+import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -292,14 +297,19 @@ class JoinOrderTest extends StagedJoin {
     }
 
     @Test
-    void soItDoesInAJobFromASavepointWhichKnowsOfNoConfirmedEnd() {
+    void soItDoesInAJobFromASavepointWhichKnowsOfNoConfirmedEnd() throws IOException {
         produce(ROWS, 2, 0);
         pass(5);
         produce(INPUT, 0, 86_400_000);
         pass(1);
+        SavepointId saved = saveAndLoseTheJob();
+        Catalog catalog = new Catalog(cluster.store().connect("operator"));
+        Savepoint taken = catalog.list().getFirst().manifest().orElseThrow();
+        catalog.publish(taken.withParts(taken.parts().stream()
+                .map(part -> part.confirmedAt(Optional.empty()))
+                .toList()));
         cluster.startFrom(
-                new Origin(saveAndLoseTheJob(), JobSchema.of(cluster.job(), List.of()), false, Assertions::fail)
-                        .allowingRepeats());
+                new Origin(saved, JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).allowingRepeats());
         produce(INPUT, 0, 86_400_000);
         cluster.machines().forEach(cluster::boot);
         rescaleToOne();
