@@ -17,3 +17,12 @@ These changed with the later fixes, and have had no second reader yet.
 | `OldSavepointsTest` gives `onTheSameInput()` | A savepoint of 0.1 now needs it (K31). |
 | `ImportIT` gives `--start=latest` no `--id`, and reads the id from the output | The two are refused together (R4). |
 | `ImportTest.editsCountAndAListClosesItsGaps` corrects the export's count of cells | It removes lines (R5). |
+
+## A saved working set in a new job
+This change has had no second reader yet.
+
+At `76e1dc936`, `./tidewater simulate --job INPUTS --seed 125` failed with "a new job starts with runs that are no part of its state". The run was a working set that a worker had saved before the cut.
+The checker was wrong: it refused every working set, but an incremental savepoint [keeps them on purpose](../decisions/incremental-savepoints.md). We think that no seed had one at its cut until `952ee5601` saved them sooner.
+
+`InputSimulation` now accepts a working set only if the job had that very file at the cut, and all runs of the start are the savepoint's own. It still refuses one that saving or restoring wrote, and any in repartitioned state.
+With a `StateRepartitioner` that [writes cells a second time as a working set](../decisions/bulk-import.md), the old and the new check fail in the same 7 of the first 30 seeds.

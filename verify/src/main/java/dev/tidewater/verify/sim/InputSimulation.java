@@ -16,6 +16,8 @@ import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstFile;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.OwnershipChecker;
 import dev.tidewater.verify.sim.check.TallyChecker;
@@ -49,6 +51,10 @@ final class InputSimulation extends TalliesSimulation {
     private final TallyChecker checker;
     private final TallySenders senders;
     private final List<SavepointId> savepoints = new ArrayList<>();
+
+    /** The ids of the runs that the job had when a savepoint was cut. */
+    private final Set<String> runsAtCuts = new HashSet<>();
+
     private Life life;
     private Optional<String> refusal = Optional.empty();
 
@@ -76,9 +82,13 @@ final class InputSimulation extends TalliesSimulation {
                 case ControlEvent.Created _ -> created = true;
                 case ControlEvent.Restored restored -> {
                     created = true;
-                    requireOnlyState(restored.starts());
+                    restored.starts().forEach(InputSimulation.this::requireOnlyStateOrSavedWorkingSets);
                 }
                 case ControlEvent.SaveBegun begun -> saving = Optional.of(begun.id());
+                case ControlEvent.SaveCut cut ->
+                    cut.parts().stream()
+                            .flatMap(part -> part.layers().stream())
+                            .forEach(layer -> runsAtCuts.add(layer.run().id()));
                 case ControlEvent.SaveEnded(Optional<String> failure, boolean _) -> {
                     saving.filter(_ -> failure.isEmpty()).ifPresent(savepoints::add);
                     saving = Optional.empty();
@@ -347,11 +357,17 @@ final class InputSimulation extends TalliesSimulation {
         timeline().runFor(scenario.settings().failureTimeout().toNanos());
     }
 
-    private static void requireOnlyState(List<Checkpoint> starts) {
-        for (Checkpoint start : starts) {
-            if (!start.layers().stream()
-                    .allMatch(
-                            layer -> ColumnFamily.ofState().contains(layer.run().family()))) {
+    /**
+     * An incremental savepoint keeps the working sets that the job had, and they come along with its other runs. Neither saving nor
+     * restoring may write one, and state that has moved to other partitions has none.
+     */
+    private void requireOnlyStateOrSavedWorkingSets(Checkpoint start) {
+        List<SstFile> runs = start.layers().stream().map(SstView::run).toList();
+        boolean isAsSaved = savepoints.stream().anyMatch(id -> runs.stream().allMatch(id::owns));
+        for (SstFile run : runs) {
+            boolean isSavedWorkingSet =
+                    run.family() == ColumnFamily.WORKING_SET && isAsSaved && runsAtCuts.contains(run.id());
+            if (!ColumnFamily.ofState().contains(run.family()) && !isSavedWorkingSet) {
                 throw new Violation("P10", "a new job starts with runs that are no part of its state: " + start);
             }
         }
