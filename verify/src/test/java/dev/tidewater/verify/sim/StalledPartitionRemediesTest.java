@@ -240,9 +240,11 @@ class StalledPartitionRemediesTest extends StagedStall {
         pass(1);
         owner().kill();
         if (afterAnElectionOfTheJournal) {
-            cluster.kafka()
-                    .partitions(Cluster.TOPICS.journal())
-                    .forEach(journal -> journal.electUncleanly(0, (_, _) -> {}));
+            for (SimPartition journal : cluster.kafka().partitions(Cluster.TOPICS.journal())) {
+                // A survivor's commit that got no answer would wait for its timeout, with or without a doubt.
+                journal.failWaitingWriters();
+                journal.electUncleanly(0, (_, _) -> {});
+            }
         }
         loseTheEvidence();
         end.run();

@@ -55,7 +55,7 @@ public final class SimPartition {
         void onReplicated(Partition partition, long offset, Entry entry, long producerId);
     }
 
-    private record Waiter(long until, Runnable action) {}
+    private record Waiter(long until, Runnable action, Consumer<Result<Long>> then) {}
 
     private final World world;
     private final Partition name;
@@ -232,7 +232,7 @@ public final class SimPartition {
         if (batch.end() <= endOf(replicatedBatches)) {
             answer.run();
         } else {
-            writers.add(new Waiter(batch.end(), answer));
+            writers.add(new Waiter(batch.end(), answer, then));
         }
     }
 
@@ -333,6 +333,14 @@ public final class SimPartition {
         writers.clear();
         fences.clear();
         replicateSoon();
+    }
+
+    /** As a leader does that learns it is deposed. An election alone leaves them to time out, as when a leader's machine is gone. */
+    public void failWaitingWriters() {
+        List<Waiter> waiting = writers;
+        writers = new ArrayList<>();
+        waiting.forEach(
+                writer -> writer.then.accept(Result.failed(Result.Fault.UNAVAILABLE, name + " has another leader")));
     }
 
     /** A replica that was out of sync takes over, without the last few replicated batches. Returns how many records they had. */
