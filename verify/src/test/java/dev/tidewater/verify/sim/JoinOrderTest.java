@@ -306,7 +306,7 @@ class JoinOrderTest extends StagedJoin {
         Catalog catalog = new Catalog(cluster.store().connect("operator"));
         Savepoint taken = catalog.list().getFirst().manifest().orElseThrow();
         catalog.publish(taken.withParts(taken.parts().stream()
-                .map(part -> part.confirmedAt(Optional.empty()))
+                .map(part -> part.withSource(part.source().withConfirmation(Optional.empty())))
                 .toList()));
         cluster.startFrom(
                 new Origin(saved, JobSchema.of(cluster.job(), List.of()), false, Assertions::fail).allowingRepeats());

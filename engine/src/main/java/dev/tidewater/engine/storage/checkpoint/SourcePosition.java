@@ -197,7 +197,7 @@ public record SourcePosition(
                 floor);
     }
 
-    SourcePosition withConfirmation(Optional<EndConfirmation> other) {
+    public SourcePosition withConfirmation(Optional<EndConfirmation> other) {
         return new SourcePosition(
                 offset,
                 watermark,
