@@ -34,3 +34,5 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - If a job that goes by the senders' bytes loses its control log, a controller without `--partitions` asks for a `-rekeyed` topic before it advises `--recover-job`.
 - If nodes' clocks jump, a plain `join` can ask for `order-join` although its senders' clocks are right. It gave no wrong row. `simulate --job TWINS` showed that with `--trait LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE --seed 6` and `--trait JOIN_WITH_HELD_CHANGES --seed 223`. Both pass on the engine of 952ee5601 with the same disturbances, but its random draws differ, so that proves no regression. Each blocked event was sent during a backlog that followed a jump. The cause was not found. `RowChoice.cameEarlier` is a suspect, since it compares stamps in a gap with the time of day; so is the standby's clock in `TickClock.recall`, which is newer.
+- On 76e1dc936, `simulate --job LEDGER --seed 1899` fails P5 with `input-misplaced`, as in [BX3](bug-BX3-progress-checker-misjudges.md). The job has three keys, and w4's half of p0 gets little but strays, which are 0.6% of the topic. `PlacementWatch` takes the share of one worker's records, and holds its report for ten minutes. It could count a slice as having at least its width's share of the partition. The seed draws differently since, and passes.
+- Just after `resume-output`, the status can say for a moment that the partition has acknowledged nothing for over 15 s, since the time in doubt counts as a stall. `simulate --job OUTPUTS --seed 269 --trace` shows it on 76e1dc936.

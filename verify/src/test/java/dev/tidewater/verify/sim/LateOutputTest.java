@@ -209,6 +209,24 @@ class LateOutputTest {
     }
 
     @Test
+    void aSkipThatWaitsHidesNoPartitionThatNeedsAnOperator() {
+        Partition other = new Partition("refusing", 0);
+        kafka.grow(other.topic(), 1);
+        kafka.setMaxMessageBytes(other.topic(), 1);
+        kafka.setMostStampAgeMillis(300_000);
+        OutputBatch skipped = commitAt(end()).outputs().getFirst();
+        OutputBatch refused =
+                new OutputBatch(other, 0, 1, skipped.records(), new Position(kafka.idOf(other.topic()), 0, 0));
+        Publisher finisher = Publisher.ofFencedTerm(ports(new SimLoop(world, "finisher")), JOURNAL, PRODUCER, UNFENCED);
+        finisher.resume(new Resumption(OUTPUT, PRODUCER, 1, end()));
+        finisher.add(new Commit(new Term(1), 1, 0, Optional.empty(), List.of(), List.of(skipped, refused), List.of()));
+        world.timeline().runFor(5 * SECONDS);
+
+        assertThat(finisher.backlogBytes(OUTPUT)).isPositive();
+        assertThat(finisher.problem().orElseThrow().text()).contains("resume-output --topic refusing");
+    }
+
+    @Test
     void aSequenceThatTheBrokerRefusesForNoReasonThatASearchFindsIsPassedUnderANewId() {
         Publisher.ofFencedTerm(ports(new SimLoop(world, "first")), JOURNAL, PRODUCER, UNFENCED)
                 .add(commitOf(1, "first", end()));

@@ -8,9 +8,11 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.OutputDoubt;
 import dev.tidewater.engine.protocol.PartitionSet;
 import dev.tidewater.engine.protocol.Resumption;
+import dev.tidewater.engine.protocol.problem.OutputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -241,10 +243,12 @@ public final class Publisher {
         return queue == null ? 0 : queue.bytes();
     }
 
+    /** A wait that ends by itself comes last, since for minutes it would hide a partition that needs an operator. */
     public Optional<Problem> problem() {
         return time.problem()
-                .or(() ->
-                        publishers().flatMap(queue -> queue.problem().stream()).findFirst());
+                .or(() -> publishers()
+                        .flatMap(queue -> queue.problem().stream())
+                        .min(Comparator.comparing(problem -> problem.is(OutputProblem.OUTPUT_RESUMING))));
     }
 
     public List<OutputDoubt> doubts() {
