@@ -87,3 +87,19 @@ Dense blocks were not tried. They would shorten the copying of a bill, which is 
 | peeks and `Rehearsal` | what a key's later events will read |
 | `BulkLoads` | a whole map, for a key with a burst |
 | `LayerPrefetch` | one query's blocks from the store, side by side |
+
+## Against 9d552cb60 on a quiet machine
+c50b7dbac also has shards, the generated wire codec and the flat JSON writer. The builds alternated three times, with `bench moves --history 700 --set move-deadline=31s`, three or four jobs at once on one disk. Every answer was right.
+These are ms added to p99 in each run.
+
+| | 9d552cb60 | c50b7dbac |
+| --- | --- | --- |
+| public, grow | 75, 30, 911 | 67, 598, 73 |
+| public, shrink | 591, 154, 540 | 225, 205, 2,232 |
+| bills, grow | 930, 189, 2,191 | 901, 5,744, 3,342 |
+| bills, shrink | 679, 1,521, 2,549 | 1,056, 1,367, 1,064 |
+| herd, grow | 2,357, 670, 9,798 | 2,434, 9,306, 282 |
+| herd, shrink | 6,774, 1,838, 2,044 | 910, 5,232, 5,683 |
+
+The controls with no rescale varied as much, up to 11 s in a herd, so this shows no gain. The hosts withheld under 0.3% in the public runs, and up to 8% in the others.
+Draining cost 8.3 to 8.8 µs an event before, and 7.2 to 9.6 after. At 15,000 events/s it was 18.6 to 22.2, and 18.9 to 20.4.
