@@ -11,6 +11,7 @@ import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,17 +79,21 @@ class GoingBackForLiveWorkersTest extends StagedCounts {
         return resume;
     }
 
-    /** That of the first leader that knows of the loss. */
+    /** That of the first leader that knows of the loss. It asks one at a time, since an order that was still on its way could be applied later. */
     private RemedyAnswer firstAnswerToGoingBack() {
         List<RemedyAnswer> answers = new ArrayList<>();
-        for (int tries = 0; tries < 1_000 && answers.isEmpty(); tries++) {
-            operator.client().remedy(new Remedy.ReplaceJournal(true), true, result -> {
-                if (result instanceof Result.Ok<RemedyAnswer>(RemedyAnswer answer)
-                        && !answer.text().contains("is still the one")) {
-                    answers.add(answer);
-                }
-            });
-            world.timeline().runFor(100 * MILLIS);
+        AtomicBoolean isAsking = new AtomicBoolean();
+        for (int tries = 0; tries < 100_000 && answers.isEmpty(); tries++) {
+            if (!isAsking.getAndSet(true)) {
+                operator.client().remedy(new Remedy.ReplaceJournal(true), true, result -> {
+                    isAsking.set(false);
+                    if (result instanceof Result.Ok<RemedyAnswer>(RemedyAnswer answer)
+                            && !answer.text().contains("is still the one")) {
+                        answers.add(answer);
+                    }
+                });
+            }
+            world.timeline().runFor(MILLIS);
         }
         return answers.getFirst();
     }
