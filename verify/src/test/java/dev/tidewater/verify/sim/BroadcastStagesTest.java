@@ -107,10 +107,15 @@ class BroadcastStagesTest {
     /** A partition of the internal topic that is full goes without marks for a while. */
     @Test
     void soItDoesIfTheBacklogFillsTheTopicBeforeIt() {
-        String large = "0" + " ".repeat(400_000);
+        List<Long> calm = resultsOf(Shape.KEY_BY_AND_WINDOW, StagedPrices.Outage.NONE);
 
-        assertThat(resultsOf(Shape.KEY_BY_AND_WINDOW, StagedPrices.Outage.PAUSE, large))
-                .isEqualTo(resultsOf(Shape.KEY_BY_AND_WINDOW, StagedPrices.Outage.NONE));
+        // Whether a step meets a full partition depends on how the events fall into commits.
+        for (int bytes : List.of(400_000, 300_000, 500_000, 700_000, 900_000)) {
+            String large = "0" + " ".repeat(bytes);
+            assertThat(resultsOf(Shape.KEY_BY_AND_WINDOW, StagedPrices.Outage.PAUSE, large))
+                    .as("events of %d bytes", bytes)
+                    .isEqualTo(calm);
+        }
     }
 
     private static List<Long> resultsOf(Shape shape, StagedPrices.Outage outage) {
