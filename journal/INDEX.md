@@ -3,6 +3,8 @@
 `./tidewater format` writes this list from the pages' titles.
 
 ## Decisions
+- [A drain that stays](decisions/a-drain-that-stays.md)
+- [A failover in one round trip to the store](decisions/a-failover-in-one-round-trip.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
 - [A range in three parts: order, state, and what connects them](decisions/a-range-in-three-parts.md)
 - [An engine that can be simulated](decisions/a-simulated-engine.md)
@@ -25,6 +27,7 @@
 - [Checking the calls that wait](decisions/checking-calls.md)
 - [Closing an epoch, and telling workers](decisions/closing-an-epoch.md)
 - [Examples for hand-written codecs](decisions/codec-examples.md)
+- [Cold reads: herds, bills and bursts](decisions/cold-reads.md)
 - [Cold workers](decisions/cold-workers.md)
 - [The JVM's collector](decisions/collector.md)
 - [Combining and chaining](decisions/combining-and-chaining.md)
@@ -44,8 +47,10 @@
 - [A deposed leader that still answers](decisions/deposed-leaders.md)
 - [The disk as a cache](decisions/disk-as-a-cache.md)
 - [Draining on SIGTERM](decisions/draining.md)
+- [A job that ends](decisions/ending-a-job.md)
 - [Filters of map entries](decisions/entry-filters.md)
 - [Every window holds its late records](decisions/every-window-holds.md)
+- [Everyday operators](decisions/everyday-operators.md)
 - [Reading JSON, Avro and imports exactly](decisions/exact-codecs.md)
 - [Exact inputs, and one identity for a key](decisions/exact-inputs-and-keys.md)
 - [A skip of an operator's timer gives up one thing](decisions/exact-skips.md)
@@ -54,6 +59,7 @@
 - [Making the peers hard to beat](decisions/fair-peers.md)
 - [Feature levels](decisions/feature-levels.md)
 - [Fencing tokens, and services that only read](decisions/fencing-tokens.md)
+- [Files as they lie](decisions/files-as-they-lie.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [What a first touch brings](decisions/first-touch.md)
 - [Flat keys: a small key's pages in one array](decisions/flat-keys.md)
@@ -82,6 +88,8 @@
 - [Leaps in event time](decisions/leaps-in-event-time.md)
 - [A load generator that checks everything and stays out of the way](decisions/load-generator.md)
 - [A worker with a million keys loses its disk](decisions/lost-disks.md)
+- [How many pacers, prefetchers and watchers remain](decisions/mechanisms-that-remain.md)
+- [Mending one key](decisions/mends.md)
 - [Metering's JSON: what is written by hand](decisions/metering-json.md)
 - [What a miss costs](decisions/misses.md)
 - [Model checking the protocol](decisions/model-checking.md)
@@ -89,6 +97,7 @@
 - [Moving again](decisions/moving-again.md)
 - [Bringing an event's cost nearer the hardware's](decisions/near-the-hardware.md)
 - [Reading from a follower in the worker's zone](decisions/nearby-reads.md)
+- [A job no longer runs at feature level 0](decisions/no-level-zero.md)
 - [What a node and a command may spend on starting](decisions/node-start-up.md)
 - [Numbered fields, and reading old savepoints](decisions/numbered-fields.md)
 - [One contract for the simulated Kafka and the real one](decisions/one-contract.md)
@@ -104,7 +113,7 @@
 - [Planted bugs](decisions/planted-bugs.md)
 - [The quarter hour, at 10 GB a worker](decisions/quarter-hour.md)
 - [Deleting a range of entries in one write](decisions/range-deletions.md)
-- [A grown range with timers takes its records in the order of their cuts](decisions/reading-in-the-order-of-cuts.md)
+- [A grown range takes its records in the order of their cuts](decisions/reading-in-the-order-of-cuts.md)
 - [Reading the store as an object store](decisions/reading-the-store.md)
 - [Reads that never go back in time](decisions/reads.md)
 - [A codec for any record](decisions/record-codec.md)
@@ -112,6 +121,7 @@
 - [Recording the order of the inputs](decisions/recording-the-order-of-inputs.md)
 - [Ways out for a blocked job, and skipping one record](decisions/remedies.md)
 - [Restarts with the disk intact](decisions/restarts.md)
+- [Rewriting the manual for a stranger](decisions/rewriting-the-manual.md)
 - [Run files](decisions/run-files.md)
 - [Running the tests](decisions/running-the-tests.md)
 - [Runs or RocksDB](decisions/runs-or-rocksdb.md)
@@ -135,13 +145,17 @@
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
 - [Knowing the store, and outlasting a lost journal](decisions/store-identity.md)
 - [Riding out an outage of the store](decisions/store-outages.md)
+- [Switches that are off by default](decisions/switches-that-are-off.md)
 - [A test kit on the real engine](decisions/test-kit.md)
 - [The check of twins](decisions/the-check-of-twins.md)
 - [The cut at which a graph closes](decisions/the-closing-cut.md)
+- [The controller's thresholds, in one place](decisions/the-controllers-thresholds.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
+- [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
+- [A timer in processing time sees no more than its range has reached](decisions/the-turn-of-a-timer-in-processing-time.md)
 - [Timers in processing time take their place among the events](decisions/timers-after-their-input.md)
 - [Timers that move with their range](decisions/timers.md)
 - [TLS between nodes, and who counts as one](decisions/tls.md)
@@ -162,8 +176,11 @@
 - [Reading ahead, and saving what is in use](decisions/working-set.md)
 
 ## Runs
+- [A tenth of the fleet in three zones](runs/a-tenth-in-three-zones.md)
 - [A worker with 50 GB](runs/a-worker-with-50-gb.md)
 - [The baseline](runs/baseline.md)
+- [A billing team's jobs, written again](runs/billing-jobs-again.md)
+- [Tests and checkers that changed after 47b3386f1](runs/changed-tests-after-47b3386f1.md)
 - [Changed tests: brokers and inputs](runs/changed-tests-brokers.md)
 - [Changed tests of calls and reads](runs/changed-tests-calls.md)
 - [Changed tests: the checks themselves](runs/changed-tests-checks.md)
@@ -184,6 +201,7 @@
 - [Scale, in builds before release 0.1](runs/earlier-scale.md)
 - [Faults on separate machines](runs/faults-on-separate-machines.md)
 - [A fifth reading of the changes since `f82a90be`](runs/fifth-reading-after-f82a90be.md)
+- [The figures of 0.3.0](runs/figures-of-0.3.0.md)
 - [What the first job from outside ran into](runs/first-outside-job.md)
 - [A first reading of the manual](runs/first-reading-of-the-manual.md)
 - [A fourth reading of the changes since `f82a90be`](runs/fourth-reading-after-f82a90be.md)
@@ -192,15 +210,23 @@
 - [Seeds that caught up late under a rush](runs/late-under-a-rush.md)
 - [The long runs](runs/long-runs.md)
 - [NEXMark and a large key in a rescale](runs/nexmark.md)
+- [An outside check of 0.3](runs/outside-check-of-0.3.md)
+- [An outside test of order and upgrades, for 0.3](runs/outside-test-of-order-for-0.3.md)
+- [Preparing release 0.3.0](runs/preparing-0.3.0.md)
 - [Every run of the check of the promises](runs/promise-checks.md)
+- [The release checks of 0.3](runs/release-checks-of-0.3.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
 - [Second readings of the tests that the fixes of order changed](runs/second-readings-of-the-order-tests.md)
+- [Shards and saved working sets under faults](runs/shards-under-faults.md)
 - [Failures of the shop job under operations](runs/shop-failures.md)
 - [An hour on crowded cores, and a quarter of an hour with no store](runs/soak-and-store-outage.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
+- [The next fleet, on one machine](runs/the-next-fleet-on-one-machine.md)
 - [A third reading of the changes since `f82a90be`](runs/third-reading-after-f82a90be.md)
 - [Trims of a topic between stages, on real processes](runs/trims-between-stages.md)
+- [What TLS costs](runs/what-tls-costs.md)
+- [Where the time goes](runs/where-the-time-goes.md)
 - [Rescales with and without turns](runs/with-and-without-turns.md)
 
 ## Bugs
@@ -340,6 +366,7 @@
 - [F7. A partition gives no results while the job is called healthy](bugs/bug-F7-healthy-while-an-output-hangs.md)
 - [F8. A worker that cannot reach Kafka or the store is given work](bugs/bug-F8-work-for-a-worker-that-is-cut-off.md)
 - [F9. While any partition of any output is offline, a worker that joins processes nothing](bugs/bug-F9-joining-while-an-output-is-offline.md)
+- [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
 - [FL20. After a restart of thousands of workers, the controllers depose each other](bugs/bug-FL20-leaders-depose-each-other.md)
@@ -409,6 +436,7 @@
 - [JB6. A record that was rejected after a look at a broadcast table moved the watermark](bugs/bug-JB6-rejected-by-a-broadcast-table.md)
 - [JB7. The test kit gave a join's first backlog later rows than a cluster does](bugs/bug-JB7-first-backlog-in-the-test-kit.md)
 - [JB8. `erasedBy` on a compacted table blocked the job, against the manual and with no word of why](bugs/bug-JB8-erasure-by-a-compacted-table.md)
+- [JQ1. After a node's clock has jumped, a join by arrival can give a later row while the ticks are offline](bugs/bug-JQ1-a-join-asks-after-clocks-have-jumped.md)
 - [JX1. Compaction among later changes stopped a broadcast lookup](bugs/bug-JX1-a-gap-among-later-changes.md)
 - [JX2. A paused worker took its last broadcast row for the predecessor of the next](bugs/bug-JX2-compaction-overtakes-a-paused-worker.md)
 - [JX3. After a failover, a `join` believed a timestamp that the last owner knew to be too early](bugs/bug-JX3-a-new-owner-forgets-a-confirmed-end.md)
@@ -489,6 +517,8 @@
 - [KN4c. A timer in a backlog saw a later broadcast table if an added partition stood still](bugs/bug-KN4c-a-partition-that-stands-still.md)
 - [KN4d. After a crash or a move, a timer could see a later broadcast table](bugs/bug-KN4d-a-commit-ahead-of-its-steps.md)
 - [KN4e. After many batches of another range, a timer could see a later broadcast table](bugs/bug-KN4e-many-batches-of-another-range.md)
+- [KN4f. A timer in processing time made other calls see a later broadcast table](bugs/bug-KN4f-timers-in-processing-time.md)
+- [KN4g. A sender that had yet to learn of a growth made a backlog see a later broadcast table](bugs/bug-KN4g-a-sender-that-lags-behind-a-growth.md)
 - [KN5. One wrong time made the rest of a backlog late](bugs/bug-KN5-one-wrong-time.md)
 - [KN6. With idleAfter, the events of a sender that cannot send become late](bugs/bug-KN6-senders-that-cannot-send.md)
 - [KN9. A new job could miss that its table had grown](bugs/bug-KN9-missed-growth.md)
@@ -611,7 +641,10 @@
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
 - [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)
+- [RP5a. A worker with a full heap could die with no message and no mark](bugs/bug-RP5a-a-second-thread-halts-first.md)
+- [RP6a. A blocked job kept asking for machines that it could not use](bugs/bug-RP6a-a-blocked-job-keeps-its-wish.md)
 - [RP7. After a stop, timers fired ahead of the events that would have cancelled them](bugs/bug-RP7-silence-after-a-stop.md)
+- [RP7a. A stall in the middle of a call let its timer pass earlier events](bugs/bug-RP7a-a-stall-makes-a-timer-prompt.md)
 - [RP8. The manifests let a worker fill its node](bugs/bug-RP8-a-worker-could-fill-its-node.md)
 - [S1. Restarts while the store took no uploads left a range that no worker could load](bugs/bug-S1-unsaved-spans.md)
 - [S10. Values of a little over 1 MiB ran a worker out of memory after a failover](bugs/bug-S10-values-over-a-mebibyte.md)
@@ -756,6 +789,9 @@
 - [TZ1. A forgotten leap of the clock makes a sound timestamp look early](bugs/bug-TZ1-a-forgotten-leap-makes-a-stamp-early.md)
 - [TZ2. A split stream that had not begun seems to have begun](bugs/bug-TZ2-a-split-stream-seems-to-have-begun.md)
 - [TZ20. A restore on another number of partitions makes held records late](bugs/bug-TZ20-a-restore-makes-held-records-late.md)
+- [TZ21. A new owner took a tick that was yet to come for a gap](bugs/bug-TZ21-a-tick-that-is-yet-to-come.md)
+- [TZ22. A short stall of a broadcast table gave a whole backlog the latest rows](bugs/bug-TZ22-a-stalled-table-spoils-a-backlog.md)
+- [TZ23. After a failover, an event on the way to a broadcast lookup can see a watermark before its timers have fired](bugs/bug-TZ23-an-event-sees-a-watermark-before-its-timers.md)
 - [TZ3. After a raise to level 3, running workers took no turns](bugs/bug-TZ3-no-turns-after-a-raise.md)
 - [TZ4. After a raise to level 3, ranges that cut key groups took no turns](bugs/bug-TZ4-cut-key-groups-after-a-raise.md)
 - [TZ5. A restore forgets where its gap began](bugs/bug-TZ5-a-restore-forgets-a-confirmed-end.md)
@@ -767,12 +803,19 @@
 - [U3. A field that was given up could come back where its type was used a second time](bugs/bug-U3-field-returns-by-another-path.md)
 - [U4. An upgrade is not checked against code that described no fields](bugs/bug-U4-code-that-described-no-fields.md)
 - [U5. A controller with other code said that it was ready until it had read the control log](bugs/bug-U5-wrong-controller-ready-at-first.md)
+- [UN1. A job that ended at a time had a table of two times](bugs/bug-UN1-a-table-of-two-times.md)
+- [UN2. A job that ended at a time started from a savepoint with later events](bugs/bug-UN2-a-savepoint-just-past-the-end.md)
+- [UN3. A window with updates could not be mended from the command line](bugs/bug-UN3-a-window-with-updates-could-not-be-mended.md)
+- [UN4. Timers kept an inherited cut while a broadcast table was offline](bugs/bug-UN4-timers-kept-an-inherited-cut.md)
+- [UN5. A joined table's `changes()` went on past the time of `--until`](bugs/bug-UN5-changes-from-after-the-end.md)
+- [UN6. Three faults of `import`, `deduplicate` and `--until`](bugs/bug-UN6-three-leads-about-new-features.md)
 - [UP1. A constant that a proto2 enum lacked was read as the enum's first](bugs/bug-UP1-closed-enum-constant.md)
 - [UP2. Protobuf in a registry gave wrong values in three more ways](bugs/bug-UP2-protobuf-gaps.md)
 - [UP3. `skip-record --dead-letter` for a stage with no dead letters ended the leader](bugs/bug-UP3-mistaken-skip-ends-the-leader.md)
 - [UP5. After a rejected login, the consumer group stood still for five minutes](bugs/bug-UP5-group-stands-still-after-a-rejected-login.md)
 - [US1. With a time to live in event time, a late event's repeat was charged twice](bugs/bug-US1-late-repeat-charged-twice.md)
 - [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
+- [US14. A few milliseconds between a node's two clocks gave a join a later row](bugs/bug-US14-short-leap-undoes-a-joins-order.md)
 - [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)

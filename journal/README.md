@@ -23,10 +23,11 @@ The sections below are a guide by topic. [The index](INDEX.md) is complete, and 
 - [Binding a batch to its connection and its leader](decisions/bound-batches.md)
 - [Stating a rule where no answer can be known](decisions/what-the-job-cannot-know.md)
 - [Timers in processing time take their place among the events](decisions/timers-after-their-input.md)
-- [A range in three parts](decisions/a-range-in-three-parts.md)
+- [A range in three parts](decisions/a-range-in-three-parts.md), and [how many pacers, prefetchers and watchers remain](decisions/mechanisms-that-remain.md)
 - [Feature levels](decisions/feature-levels.md)
 - [Going on past a stalled output partition](decisions/stalled-outputs.md)
 - [What a failover asks of the outputs](decisions/failover-cost.md)
+- [A failover in one round trip to the store](decisions/a-failover-in-one-round-trip.md)
 
 ## State
 - [State in memory](decisions/state-in-memory.md) and [flat keys](decisions/flat-keys.md); [filters of map entries](decisions/entry-filters.md)
@@ -106,9 +107,10 @@ The sections below are a guide by topic. [The index](INDEX.md) is complete, and 
 - [Offsets in a group, a job's own metrics, and resources](decisions/job-metrics.md)
 - [Reading a whole history](decisions/whole-histories.md)
 - [Steering a copy by why events wait](decisions/steering-a-copy.md)
+- [Copies in idle time](decisions/copies-in-idle-time.md), [files as they lie](decisions/files-as-they-lie.md), and [a drain that stays](decisions/a-drain-that-stays.md)
 - [Bills, orders and returns](decisions/bills-in-a-move.md)
 - [A weak old owner](decisions/weak-old-owners.md)
-- [What a miss costs the events around it](decisions/around-a-miss.md)
+- [What a miss costs the events around it](decisions/around-a-miss.md), [keys ahead](decisions/keys-ahead.md), and [cold reads in herds, bills and bursts](decisions/cold-reads.md)
 - [A new owner's first seconds](decisions/first-seconds.md)
 - [Moves in turns](decisions/moves-in-turns.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
@@ -127,6 +129,7 @@ The sections below are a guide by topic. [The index](INDEX.md) is complete, and 
 - [Restarts with the disk intact](decisions/restarts.md)
 - [Telling a dead machine from a paused process](decisions/dead-machines.md)
 - [Leaving a slow machine](decisions/slow-workers.md)
+- [Switches that are off by default](decisions/switches-that-are-off.md)
 
 ## Evidence, and the bugs that it found
 - [A codec for any record](decisions/record-codec.md)
@@ -148,7 +151,10 @@ The sections below are a guide by topic. [The index](INDEX.md) is complete, and 
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [The main job, before and after the features for a Kafka shop](runs/the-main-job-after-the-kafka-features.md)
 - [A worker with 50 GB](runs/a-worker-with-50-gb.md)
+- [A tenth of the fleet in three zones](runs/a-tenth-in-three-zones.md)
 - [The fleet on separate machines](runs/the-fleet-on-separate-machines.md): a tenth, and the whole 2 TB
+- [Where the time goes](runs/where-the-time-goes.md): each phase of a rescale and each thread of a worker, against the hardware's limit
+- [The figures of 0.3.0](runs/figures-of-0.3.0.md): against `9d552cb60`, the first version, Flink and Kafka Streams
 - [Every change from 0.1 to `f82a90be`](runs/changes-up-to-f82a90be.md)
 - [Benchmarks of builds up to `f82a90be`](runs/earlier-benchmarks.md), and [their runs with hundreds of workers](runs/earlier-scale.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md), [a third](runs/third-reading-after-f82a90be.md), [a fourth](runs/fourth-reading-after-f82a90be.md) and [a fifth](runs/fifth-reading-after-f82a90be.md)

@@ -62,7 +62,7 @@ unshare --net --mount --pid --fork --kill-child --mount-proc bash -c 'mount -t t
 verdict=0
 "${java[@]}" -Xmx4g check.Judge "$work" | tee "$work/verdict" || verdict=$?
 # KEEP_DISKS leaves the disks and the store, and KEEP the record of a run that passed. Off by default, since they take
-# disk space. Turn it on to look into a run. No gain was measured. No journal entry is about it.
+# disk space. Turn it on to look into a run. No gain was measured. See journal/decisions/switches-that-are-off.md.
 [ -n "${KEEP_DISKS:-}" ] || rm -rf "$work"/{disks,store,dist,project}
 if [ $verdict = 0 ] && [ -z "${KEEP:-}" ]; then keep=''; else echo "The record and the logs are in $work."; fi
 exit $verdict

@@ -12,6 +12,11 @@ fail() {
   exit 2
 }
 
+await_next_second() {
+  local micros=$((1002000 - 10#${EPOCHREALTIME#*[.,]}))
+  sleep "${micros}e-6"
+}
+
 # hosts LIST: one a line. In a list, "w7..9" stands for "w7,w8,w9".
 hosts() {
   local item

@@ -193,6 +193,21 @@ tests:
               summary: "metering rejects over 1% of its input."
               runbook: docs/monitoring.md#tidewaterrejects
 
+  - name: "TidewaterLateEvents: one is enough, and a new term's counter is none"
+    interval: 1m
+    input_series:
+      - { series: 'tidewater_late_events_total{job="billing", instance="w1", stage="usage"}', values: 7x5 0x14 1x20 }
+    alert_rule_test:
+      - { alertname: TidewaterLateEvents, eval_time: 10m }
+      - alertname: TidewaterLateEvents
+        eval_time: 22m
+        exp_alerts:
+          - exp_labels: { job: billing, stage: usage, severity: warning }
+            exp_annotations:
+              summary: "Stage usage of billing has set late events aside, which its results lack."
+              runbook: docs/monitoring.md#tidewaterlateevents
+      - { alertname: TidewaterLateEvents, eval_time: 40m }
+
   - name: "TidewaterProblem: it catches what no other alert names"
     interval: 1m
     input_series:

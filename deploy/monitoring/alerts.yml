@@ -97,6 +97,13 @@ groups:
           summary: "{{ $labels.job }} rejects over 1% of its input."
           runbook: docs/monitoring.md#tidewaterrejects
 
+      - alert: TidewaterLateEvents
+        expr: sum by (job, stage) (increase(tidewater_late_events_total[15m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Stage {{ $labels.stage }} of {{ $labels.job }} has set late events aside, which its results lack."
+          runbook: docs/monitoring.md#tidewaterlateevents
+
       - alert: TidewaterWatermarkStuck
         expr: |
           max by (job, stage) (changes(tidewater_stage_watermark_seconds[10m])) == 0

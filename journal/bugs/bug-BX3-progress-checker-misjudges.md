@@ -18,6 +18,7 @@ Seed 241 of `CALM_COPIES` on 304bd8cc0 and seed 92052 of `LEDGER` on 3c65c5910 b
 We also counted any bytes that a worker received at its fixed rate, and allowed the report if the workload had sent enough strays. Both seeds then passed.
 A second reader showed that the first would pass a copy of useless bytes, such as BX2's, and the second a false report. So both were undone.
 Left to try: count only first-time bytes for living epochs, and only each worker's own strays.
+Both excuse runs that fail today, and neither can be read from the status. The check would have to follow the messages of a copy, and each term's dead letters. Until then it errs on the strict side, so it can fail a right run but hides no wrong one.
 
 ## Test
-`HeadwayTest` covers the stricter rule. `SimulationTest.aCopyOfAFewKilobytesASecondLandsSomethingInHalfAMinute` runs seed 241, and is expected to fail. Seed 92052 has other dice by now, and passes.
+`HeadwayTest` covers the stricter rule. `MisjudgedProgressTest` stages both right runs, and each is expected to fail. The first replaces seed 241, which any change to the engine could have redrawn. Seed 92052 has other dice by now, and passes.

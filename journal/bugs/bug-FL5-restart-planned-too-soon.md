@@ -11,7 +11,7 @@ A restarted worker joins once its last term is closed. The spares' terms closed 
 `Restarts` stopped waiting when nobody had joined for 7.5 s, although it was hearing 320 workers ask.
 
 ## Fix
-That time does not count while more workers are asking than have joined. The limit of one minute stays, so a restart whose failovers take longer still makes several plans. It has not been tried at that size.
+That time does not count while more workers are asking than have joined. The limit of one minute stays, so a restart whose failovers take longer still makes several plans. [At 2 TB](../runs/where-the-time-goes.md#faults) it then made one plan.
 
 ## Test
 `RestartsTest.itWaitsWhileMostWorkersAreHeldUpByTheirOwnFailovers`.

@@ -1,6 +1,6 @@
 # IW9. The alarms' simulation gave up during a new owner's wait for senders
 
-**Open.** The simulator gives the alarms job 60 s after its faults. A blocked failover and a new owner's 45 s wait for senders can together take longer, and the check then reports a wrong diary. The missing timers fire afterwards, and no answer is wrong.
+**Fixed, in the check.** The simulator gave the alarms job 60 s after its faults. A blocked failover and a new owner's 45 s wait for senders can together take longer, and the check then reported a wrong diary. The missing timers fired afterwards, and no answer was wrong.
 
 ## How it showed
 Seed 275 of `ALARMS` on 76e1dc936 failed with P9 in `SimulationTest.timersWindowsAndStagesGiveWhatOnePassOverTheLogGives`. The diary of `k0` had the first 586 of its 627 lines, all right.
@@ -19,10 +19,9 @@ The last row is from a trial with a patience of 120 s, in which the seed passed 
 
 We first suspected the order of parked calls ([TM7](bug-TM7-a-turn-fires-in-place-of-a-parked-timer.md)) and keys ahead. Neither is the cause, and both waits remain since keys ahead were taken out.
 
-## Left to try
-- Hand a range's wait for senders on to its next owner. One range here had waited for 20 s on a healthy worker, and began again. That alone would not save this seed, whose other ranges had been down.
-- Report a run that is out of patience as P5, with what is missing, once the lines so far are found right.
-- Count the patience from the last grant of an input's range. That changes a limit, so it needs a second reader.
+## Fix
+The same seed failed again on 8038134bc, where the last failover ended at 31.8 s. The check asked for results during a wait that the manual prescribes, so the check was wrong.
+It still gives 60 s, and by then every call and every late event must have been published. Only where partitions go idle does it wait longer for timers: until 45 s after an input's range last began a new epoch, with the idle timeout and 5 s more.
+A second reader had refused a first version, which also excused calls, and which any plan prolonged. A seed that passed before takes the same course.
 
-## Test
-None is expected to fail. Seed 275 takes another course on f069cba71, and passes. On 76e1dc936, run `./tidewater simulate --job ALARMS --seed 275 --trace`.
+Handing a range's wait on to its next owner would not have saved this seed, whose other ranges had been down.

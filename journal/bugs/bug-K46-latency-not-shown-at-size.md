@@ -1,6 +1,6 @@
 # K46. The promise of 500 ms was missed in recorded runs, and at 2 TB
 
-**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99. On two-core workers [a shrink has added up to 3.3 s](../../docs/benchmarks.md#rescales), when a worker was short of processor time or in a billing run. A grow soon after a start has added 1 s on one core. A drain on SIGTERM has added 0.7 s. Leave cores and bandwidth to spare, and measure your own job at its size.
+**Open.** Rank 3, broken promise. A rescale may add more than 500 ms to p99. On two-core workers [a rescale has added up to 13 s](../../docs/benchmarks.md#rescales) under bills or bursts, mostly when a worker was short of processor time. A grow soon after a start has added 1 s on one core. A drain on SIGTERM to a cold spare has added 1.5 s. Leave cores and bandwidth to spare, and measure your own job at its size.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -12,13 +12,13 @@ The figures are of the metering job. A burst of timers, or a job with several st
 It is not known to be one thing. The worst run at 10 GB coincided with a stall of the network, but not every miss has been explained.
 
 ## Fix
-[Nine runs on separate machines](../runs/hard-moves-on-separate-machines.md) found and mended many causes, and [the latest run with 2 TB](../../docs/scale.md) kept the limit.
-What is left comes in the first seconds of a move, on a worker that has its own load as well as the misses of its new ranges.
+[Nine runs on separate machines](../runs/hard-moves-on-separate-machines.md) found and mended many causes, and one run with 2 TB kept the limit. [The latest](../runs/where-the-time-goes.md#the-whole-fleet), on busier hosts, did not.
+What is left comes on a worker that has its own load as well as the misses of its new ranges. [Its threads were measured](../runs/where-the-time-goes.md#what-stands-in-the-way).
 
 Turns were the suspect. [A comparison on one machine](../runs/with-and-without-turns.md) missed the limit as often with them as without, and found no single defect. Its misses, of up to 1,153 ms, all came in a job's first grow or shrink.
 [The benchmark](../decisions/hard-benchmark.md#predicting-the-first-seconds) now shows such misses on one machine, and a drain on SIGTERM added 686 ms in it.
 Profiles put a grow's first second down to misses, cold code and briefs. Spares now [warm up their Kafka client](../decisions/cold-workers.md#the-kafka-adapter).
-[Giving copies only idle time](../decisions/copies-in-idle-time.md) is built, and is not yet in the product.
+Copies now [take only idle time, or a small fixed share](../decisions/copies-in-idle-time.md), and a stopping worker [stays while events fetch from it](../decisions/a-drain-that-stays.md).
 
 ## Test
 `BusyShrinkTest.soDoesOneThatLeavesThemAFifthOfTheirTime` is expected to fail. In the simulator, eight workers shrink to five that are 80% busy with bills, and a fetch costs each end as much as a bill.

@@ -1,6 +1,6 @@
 # K63. Failed fault runs that have no explanation
 
-**Open.** Rank check, weak check. Eleven runs of `tidewater chaos --job shop` caught up too late or did not level off, though none gave a wrong answer. The latest was a release check of 0.2, on eight cores. The last three were short of processor time, and the records of most others are gone. Leave a job with several stages cores to spare, and watch the size of its store.
+**Open.** Rank check, weak check. Twelve runs of `tidewater chaos --job shop` caught up too late or did not level off, though none gave a wrong answer. The latest was [in CI](#in-ci). The last four were short of processor time, and the records of most others are gone. Leave a job with several stages cores to spare, and watch the size of its store.
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
@@ -63,6 +63,22 @@ The shop job's runs with `--disasters` and with `--tls` passed on eight cores, w
 The README's two commands were run from a fresh clone of `2c11d9d9`, on two cores of a machine whose other cores were full. The demo passed in under three minutes, with the build.
 Of the 77 groups of tests, 75 had ended after 82 minutes, and the run was then stopped in the two long searches of seeds. One test **failed**: the shop run of `ChaosIT` missed P5, with 3,214 results not come 120 s after its storm.
 Starvation very likely explains that. The cores were 100% busy with the run, and 42 of the 120 s had gone before a restarted controller led. The results came later, and every answer was right.
+
+### In CI
+The shop run of `ChaosIT` missed P5 in a full CI run of 4d68e1e61, with 1,930 results not come after 120 s. Every answer was right. That machine took 42 minutes for tests that take about 25 elsewhere. We ran the same command by hand, while the host withheld up to 29% of the cores:
+
+| cores | 4d68e1e61, s until caught up | 9d552cb60 |
+| --- | --- | --- |
+| 2 | missed twice, with 33,510 and 36,737 results to come | missed twice, with 37,956 and 57,557 |
+| 4 | missed, with 4,777 | 91 |
+| 8 | 53 and 33 | not run |
+
+The run with four cores ended its storm with one worker, and the old build's with more, so that pair does not compare the builds. Both used the same 3.1 cores. With eight, the run took 5.5: the brokers 2.1, the workers 2.1 and the checker 1.0.
+An engine thread that was never idle ran for 0.2 to 0.3 of the time, and waited for a core for 0.4 to 0.6. Its profile was flat. So it is starved, and waits for nothing else.
+
+Our first guess was wrong. Workers stood for seconds in the loading of classes, which looked like a lock held by a warm-up of low priority. But the stacks were all over the place, and safepoints took under 7% of the time.
+
+The suite had run the simulator's searches on all 32 cores beside this test, under `nice`. That does not help on a host that withholds more from a busy guest. It now starts the searches when the chaos tests have ended. The tests' limits, loads and seeds are unchanged. The product still needs that much processor time for a small job of eight stages, mostly in the brokers.
 
 ## Fix
 Every run of `tidewater chaos` now records each second how busy its cores were, and how much of that was its own work. The verdict gives both for the whole run, and for the wait of each goal that was missed.

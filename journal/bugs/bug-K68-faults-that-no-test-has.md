@@ -4,7 +4,7 @@
 
 ## How it showed
 Reported by an outside tester of `6bfbb9f`, who collected the defects that the project had already admitted; who first noticed it is not recorded.
-It was found by reading. Besides the above, the four pairs in `RemediesTogetherTest` have not run on real processes, and the `Delete` and `Alter` ACLs are untested.
+It was found by reading. Besides the above, the four pairs in `RemediesTogetherTest` have not run on real processes, and no test takes the `Alter` right away.
 
 `EmptiedVoterIT` and `TruncationIT` skip themselves on Kafka 3.9. Other tests do when a program or a JDK 17 is missing, and the starter's tests do below JDK 25.
 
@@ -24,5 +24,8 @@ Four more faults can now be made, and [each has been run](../runs/promise-checks
 
 Nothing has been tried yet for the rest.
 
+**The trials stay out of CI on purpose.** Those with clock jumps and suspensions take nine minutes together, and judge timers to within 1.5 s, which a crowded machine cannot keep to. `verify/release-checks.sh` runs them before a release.
+CI has the same faults in the simulator, where time is exact: `CLOCK_JUMP` and suspensions in the random runs, and lost tails in scripts such as `LostTailsTest`. That does not test the real clocks or the Kafka adapter under them.
+
 ## Test
-There is none. A fault that is never made fails no assertion.
+`ShortExpiryIT` has a trim without the `Delete` right. Nothing is expected to fail, since a fault that is never made fails no assertion.

@@ -34,3 +34,12 @@ No test shows that the parking is needed. We planted its loss, and the rows stay
 ## Cost
 None until one of a range's timers has called a service. From then on, a turn that runs events ahead also passes once over the pending events and timers, and an early timer's commit repeats its event's writes.
 More requests can be open at a failover, and so be repeated, up to `maxInFlight` as for events. No message or stored format changes, so the size of the fleet does not matter.
+
+## What a fix needs
+It was left out of 0.3.0. A request that is sent with the wrong row cannot be taken back, and timers with lookups are where most recent wrong answers were.
+
+1. A proof, before a timer is due, that no event can still raise its key's floor. One partition with no growth and exact cuts is the likeliest case to begin with.
+2. Services in the twins, so that the rows of early requests are compared with those of a calm run, among moves and growths.
+3. A planted bug that such a run catches. There is none for the parking today.
+
+Until then, look the row up before `inTimeOrder()` and carry it in the record, if the row of the event's arrival will do.

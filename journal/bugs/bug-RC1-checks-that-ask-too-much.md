@@ -7,7 +7,7 @@ Two of [the release checks of 0.2](../runs/promise-checks.md#the-release-checks-
 ## Small batches behind a slow follower
 `chaos --operations` failed P15 with seed 8004: 172 meters lacked results after 120 s of the drill with a slow follower.
 
-The storm had left the outputs with `max.message.bytes=2143`, which the seed draws from 2,000 to 8,000. A write took about 5 s, and [a partition takes one batch at a time](../../docs/operations.md#slow-brokers-and-quotas).
+The storm had left the outputs with `max.message.bytes=2143`, which the seed draws from 2,000 to 8,000. A write took about 5 s, and [a partition takes one batch at a time](../../docs/faults.md#slow-brokers-and-quotas).
 The broker's segments show that `usage-0` took a full gzip batch of about 54 records every 5 s, with no gap. That is 10 results a second, while about 165 events a second came to each partition.
 The engine threads were mostly idle, and `status` named the outputs. The job caught up 20 s after the drill.
 
@@ -17,7 +17,7 @@ Its hardest case passed later in the same run, when 200 input records took 15 s 
 ## A late status taken for a lost plan
 The outside check failed PR52 with seed 8008. One status, which was asked for 0.12 s after plan 19 had been answered, showed plan 18. The leader had not changed, every status that was asked for later showed at least plan 19, and the next order got plan 20.
 
-The control log's broker had been paused, and statuses had just taken up to 4 s. While that log is slow, `DurableReplies` answers with the latest status that has become durable, [as the manual says](../../docs/operations.md#slow-brokers-and-quotas).
+The control log's broker had been paused, and statuses had just taken up to 4 s. While that log is slow, `DurableReplies` answers with the latest status that has become durable, [as the manual says](../../docs/faults.md#slow-brokers-and-quotas).
 The record does not keep a status's problems, so that this one said it was late is inferred. The judge allows for no late status.
 
 **Fixed.** Before it answers an order, `DurableReplies` now prepares a late status with that plan, which becomes durable first. That costs one more status for each plan while the log is slow. `LateStatusTest` showed plan 1 after plan 2 had been answered.
@@ -35,5 +35,16 @@ The small batches. Several batches in flight on one connection would not end tha
 What could is to send all but the last batch of a burst with `acks=1`. An election may then drop any number of answered batches, and the search for a failed worker's last results assumes one in doubt. It has not been tried.
 Otherwise the drill's goal would have to follow from the limit and the time of a write: each write must bring a full batch until the backlog has gone.
 
+In one run of that check, `status` also said healthy while a partition had given no result for 42 s. That has not been traced.
+
 ## Test
 `SmallBatchesTest` is expected to fail.
+
+## What a fix needs
+It was left out of 0.3.0, since it changes the rule that keeps a result from being written twice.
+
+1. Several unconfirmed batches for each partition, of which only the last waits for the followers.
+2. A search after an election or a failover that finds how many of them the partition has kept. `OutputRecovery` assumes that one is in doubt.
+3. That rule in the model of outputs first, and a simulated broker that drops batches which it has answered.
+
+Until then, raise the output's `max.message.bytes`. A partition takes at most that many bytes for each write's round trip.

@@ -10,7 +10,7 @@ So did a single death in any call, if the next process in that directory was kil
 The report of a death did not say how the process had ended. It also had the nonce of the process that sent it, so two processes that reported one death passed for two deaths.
 
 ## Fix
-A report has the nonce of the term that died. A worker that runs out of memory leaves the file `out-of-memory` in its directory: the launcher sets `-XX:OnOutOfMemoryError` for that, and the handler of crashes covers an error that Java code throws.
+A report has the nonce of the term that died. A worker that runs out of memory leaves the file `out-of-memory` in its directory: the launcher sets `-XX:OnOutOfMemoryError` for that, and the handler of crashes [marks the call itself](bug-RP5a-a-second-thread-halts-first.md) if the error reaches Java code.
 Only two deaths with that mark block a call. Two without it pause the call for 10 s, and each further one doubles the pause, up to 43 minutes (`Deaths`). The leader ends a pause by itself.
 
 It costs two optional fields. A call that crashes native code, or that the kernel kills for its memory, is still named, but now costs a worker or two after each pause until somebody skips it.

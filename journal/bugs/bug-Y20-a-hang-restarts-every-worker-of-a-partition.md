@@ -31,3 +31,11 @@ A range that has only queued the record when the hang is logged reads it again, 
 What is left is a range that needs the record's time within `call-timeout` of the first hang, because the record is the newest at a commit, or would make an event late or a timer due. In a slow topic that is most records.
 Take two runs in which Eve's range is blocked before her record, and Ann's older event is behind that record in another range. In one run the function rejects Eve's record just before `call-timeout`, and in the other it never returns.
 Ann's range cannot wait for Eve's, so it must make the call, and the runs are the same until the timeout. Only the price of giving up could be lower, by a call in another process. That has not been built. No answer is wrong either way.
+
+## What a fix needs
+It was left out of 0.3.0, since no part of it is small.
+
+1. A helper process for each worker, which loads the job's jars and makes the dry calls. The worker ends it at `call-timeout`, or when its heap is full.
+2. A port for it, with a simulated twin. `RecordTimes.ofAccepted` now answers at once, on the engine's thread, and would have to answer later.
+3. A way to give that process the broadcast rows and the verdicts on schemas that a dry call may use.
+4. The rule of Y30 for a call that was given up, so that all ranges still agree on which events are late.

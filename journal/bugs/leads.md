@@ -10,6 +10,9 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 **Remedies and upgrades**
 - If a journal loses its fence, the leader dies and the fenced worker commits on, an output may refuse that worker until its broker restarts.
 
+**Files**
+- If the store has damaged a file, a move may land with that damage and then drop the old owner's good copy. [One run](../runs/shards-under-faults.md#a-move-can-drop-the-last-good-copy) blocked in that way.
+
 **Not tried by those testers**
 - A real schema registry, and several S3 endpoints.
 - `resume-output --resend` and `--skip`, and `accept-store`.
@@ -33,6 +36,18 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - After an upgrade from d85756c7 with a kill, 4,294 events of a backlog saw later broadcast rows. That was not traced.
 - A deposed leader may still answer with an earlier plan if it never paused, or stays cut off from Kafka for over ten seconds.
 - If a job that goes by the senders' bytes loses its control log, a controller without `--partitions` asks for a `-rekeyed` topic before it advises `--recover-job`.
-- If nodes' clocks jump, a plain `join` can ask for `order-join` although its senders' clocks are right. It gave no wrong row. `simulate --job TWINS` showed that with `--trait LOOKUP_BEHIND_A_JOIN_THAT_STARTS_LATE --seed 6` and `--trait JOIN_WITH_HELD_CHANGES --seed 223`. Both pass on the engine of 952ee5601 with the same disturbances, but its random draws differ, so that proves no regression. Each blocked event was sent during a backlog that followed a jump. The cause was not found. `RowChoice.cameEarlier` is a suspect, since it compares stamps in a gap with the time of day; so is the standby's clock in `TickClock.recall`, which is newer.
 - On 76e1dc936, `simulate --job LEDGER --seed 1899` fails P5 with `input-misplaced`, as in [BX3](bug-BX3-progress-checker-misjudges.md). The job has three keys, and w4's half of p0 gets little but strays, which are 0.6% of the topic. `PlacementWatch` takes the share of one worker's records, and holds its report for ten minutes. It could count a slice as having at least its width's share of the partition. The seed draws differently since, and passes.
 - Just after `resume-output`, the status can say for a moment that the partition has acknowledged nothing for over 15 s, since the time in doubt counts as a stall. `simulate --job OUTPUTS --seed 269 --trace` shows it on 76e1dc936.
+- At full size, a grow's plan gave ranges back to three workers that were leaving as slow, and a second plan took them away 94 ms later ([the run](../runs/where-the-time-goes.md#the-whole-fleet)).
+- Five runs of `chaos --job shop` with 66 partitions or with shared logs caught up late or never, on a crowded machine, and so did a control on 47b3386f1. One had eight cores to itself, and no control. None gave a wrong answer. An outside test of smaller jobs found shared logs no slower.
+- Six timers in processing time missed an acknowledged broadcast change, at level 2 or just after the raise, in an outside test of 47b3386f1. `BroadcastGate`'s grace of a second is a suspect.
+- In a staged simulation of a lookup behind a `keyBy` on 95fc63ba5, an input that grew from 1 to 2 to 4 partitions during an outage gave no results in the 40 s after it. Nobody looked at the status. With a gap or a restart of all nodes on a grown input, 79 of 115 results differed from calm, which the rule for gaps may allow.
+- Ranges that share a log seldom get a loan for a backlog, since `InputFetcher.refill` lends only to a log's one open range.
+- Once a worker has given up on the ticks, `TickPages` probes only when a record needs them. So the first backlog after they are back counts as a gap, even 30 s later. A staged `join` showed such a window at 4d68e1e61, with sound timestamps and the right row.
+- After a restart of everything, a leader whose own clock had jumped recalled the job's clock 530 ms behind, and a `join` asked needlessly ([JQ1](bug-JQ1-a-join-asks-after-clocks-have-jumped.md), `JOINS` seed 152 at 8317b5adb). `Ticker.latestTimeOfDay` is the suspect.
+- **The twins never take a broadcast table offline.** 0040208bb does so in each backlog, and counts the stall as a gap. It is not in CI, since it draws more random numbers in every seed with a lookup. With its `Disturber` on the engine of 00536a7ce, `simulate --job TWINS --trait LOOKUP_BY_A_TIMER` fails seeds 52 and 78. Both were bugs of the product: 52 a hole in the fix of [TZ22](bug-TZ22-a-stalled-table-spoils-a-backlog.md), and 78 [TZ23](bug-TZ23-an-event-sees-a-watermark-before-its-timers.md). Both pass with the two fixes. We first suspected the growths and the checker's rules for such a gap, and both guesses were wrong. Each run lists `GROWTH` among its disturbances, but no topic grew. Two bugs in 100 seeds say that more seeds and the other traits are worth a search.
+- After a restart at 4d68e1e61, the plan gave away the ranges of a worker that had been admitted 2 s before, and a second plan gave them back. The spare that had held them was later released while the job was a worker short ([the run](../runs/a-tenth-in-three-zones.md#the-restarts)).
+- The heirs of a worker with imported state all copied from the same one of eight store servers, and then from the next, while events' reads queued there for up to 36 s ([the run](../runs/a-worker-with-50-gb.md#what-stands-in-the-way)).
+- In 3 of 18 jobs of `bench moves`, the benchmark's relay showed waits of 0.8 s to minutes in every step, whatever the job's were ([the runs](../runs/figures-of-0.3.0.md#hard-moves)). It may lose probes or stop.
+- **A possible wrong answer**, once in [an outside test of b666ecbda](../runs/outside-check-of-0.3.md). Two workers' clocks were 12 s behind, and all nodes were killed, which left a gap of 16 s. 18 of 5,952 events then saw a broadcast row from up to 1.6 s later, although their timestamps were right. Two further tries did not repeat it. `StampRule.timeInGap` is the suspect.
+- In the same test, on an overloaded machine, ten lookups at level 3 saw a row from 0.46 to 0.56 s later where the ticks showed no gap. That was not traced.

@@ -90,3 +90,19 @@ With it the new owner loaded 52 classes in those 1.5 s. That grow added 180 ms, 
 With the drill alone, on a busier host, it added 393 ms to a steady p99 of 425. **So the drill warms that code, but no gain in latency is shown yet.**
 
 **Not built: a drill for the old owner's side** in a worker that was given ranges as it started. Each such worker compiled about 70 methods in the first second of its first move.
+
+## What compiling every branch costs
+With no traps allowed, the compiler also gives up every intrinsic that needs one, such as the allocation of a lambda. We looked for a way to keep those and still compile every branch.
+One worker of two cores ran the plain job with 100,000 meters, and every answer was right. Each row ran three times on a quiet machine, side by side with today's options. The host's own speed varied by a third between rounds, so the figures are ratios within a round.
+
+| events for a CPU-second, against today's options | draining | at 15,000/s |
+| --- | --- | --- |
+| the usual traps | 1.14, 1.10, 1.11 | 1.17, 1.15, 1.14 |
+| the usual traps, and no profile of branches (`-XX:-C1ProfileBranches`), which should leave none unseen | 0.99, 0.99, 1.02 | 1.06, 1.10, 1.10 |
+| the usual inlining | 0.92, 0.97, 0.95 | 0.76, 0.86, 0.95 |
+| the usual traps and inlining | 1.18, 1.11, 1.12 | 0.70, 1.05, 1.02 |
+| the same with no profile of branches | 0.94, 0.82, 0.91 | 0.66, 0.91, 0.81 |
+| a young generation of 240 MB, not 80 | 1.16, 1.18, 1.06 | 1.05, 1.08, 1.03 |
+
+**No option changed.** The usual traps gain a seventh in calm, but they are what throws code away in a move's first seconds, when a worker is shortest of time. Our guess was that the intrinsics make that gain. The second row has them and gains little, so most of it is the branches that are left out.
+A larger young generation lengthens the pauses of a move, and was not tried in one. More inlining loses because the compiler is still at work a minute after the start.

@@ -4,7 +4,7 @@
 A job [follows its input](growing-inputs.md) to more partitions without moving keys. An event should then cost what it did before, new partitions should be able to have workers of their own, and the switch should add under 500 ms.
 On crowded cores, 40 to 60 had added 843 to 2,286 ms, and an event then cost 1.44 times as much.
 
-The switch now meets its aim. The cost has fallen but misses, and new partitions still get no workers of their own. [The manual](../../docs/changing-inputs.md#what-a-growth-costs) has the present figures and their command.
+The switch now meets its aim. The cost has fallen but misses, and new partitions still get no workers of their own. [The manual](../../docs/benchmarks.md#a-growth-of-the-input) has the present figures and their command.
 
 ## What we had wrong
 - **We blamed the double fetch.** But plans deal homes out in turn, so the benchmark's two workers had each partition to themselves by luck. The cost was in the gates.

@@ -23,4 +23,4 @@ This is one run on four shared cores, with every answer right.
 | the worst second's p99 at the next quarter hour | 191 ms |
 
 The early exit passed in the simulator and then twice failed to happen on real processes, which left after 23 and 28 s. Its wait was a multiple of `failure-timeout`, which a small local cluster doubles.
-It would also have waited for the working set's read-ahead, which comes at leisure.
+It would also have waited for the working set's read-ahead, which comes at leisure. It has since been made to [stay while events fetch from it](a-drain-that-stays.md).

@@ -1,7 +1,6 @@
 # Keys ahead, and reads on the loop
 
-**This is not in the product.** It is whole at c50b7dbac, and was taken out again. It had shown no gain in latency, and six tests failed with it and pass without it:
-five cases of `RehearsalTest`, and `RestartsTest.aWorkerThatComesBackWhileItsFailoverIsUnderWayEndsIt`. In the second, the failover had ended before the worker came back. The first has not been traced. The rest of this page describes that commit.
+[Cold reads](cold-reads.md) says what was built on this, and counts the prefetchers that remain.
 
 ## The problem
 A move's first seconds, a herd and a billing run are all made of misses, and a miss cost far more than its read. We profiled the plain job on one worker of two cores,
@@ -77,16 +76,9 @@ Dense blocks were not tried. They would shorten the copying of a bill, which is 
   Linux can still start read-ahead of its own after a hit. We have not tried this on a device that hangs.
 - One cold key in 32 was a sample, which starts with nothing loaded. That was cheap while every call was pending anyway. Now a sample is the only call that parks, so it is one in 1,024 unless other calls park too.
 
-## The prefetchers that remain
-`KeysAhead` replaces the loads that each pending call made for itself. Five mechanisms remain, each for misses that the others cannot foresee.
-
-| mechanism | loads |
-| --- | --- |
-| `KeysAhead`, with `UsualMisses` to say what | a cold key |
-| `ReadAhead`, with `Prefetches` to renew it | the cells after those that a key walks through |
-| peeks and `Rehearsal` | what a key's later events will read |
-| `BulkLoads` | a whole map, for a key with a burst |
-| `LayerPrefetch` | one query's blocks from the store, side by side |
+- **That six failing tests meant a fault in this design.** It was taken out for them once (4557dadd4). Both causes were in the tests, which relied on a wait that they did not arrange.
+  `RehearsalTest` needs a key whose first read waits, but its job had no file yet, and such a read is now answered at once. The key's count is now only on the disk.
+  `RestartsTest` needs a failover that outlasts a restart of 2 s, and left that to the store's random delays. Fewer tasks shifted the draws, and it landed in 1.1 s. The store now refuses the files until the worker is back.
 
 ## Against 9d552cb60 on a quiet machine
 c50b7dbac also has shards, the generated wire codec and the flat JSON writer. The builds alternated three times, with `bench moves --history 700 --set move-deadline=31s`, three or four jobs at once on one disk. Every answer was right.

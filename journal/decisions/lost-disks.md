@@ -19,3 +19,5 @@ The third and the last were found by reading. A range that began with no set als
 ## The benchmark
 `bench/lost-disk` has a million meters, but by default only 192 of each one's 3,360 slots, so that it fits a small disk. A short history of the same size would not do:
 a reading looks at three places in a full one, and would find two of them empty.
+
+[The next page](a-failover-in-one-round-trip.md) has where the time of that benchmark went, and what was done about it.

@@ -1,4 +1,4 @@
-# A grown range with timers takes its records in the order of their cuts
+# A grown range takes its records in the order of their cuts
 
 After a growth, a range reads several partitions. To keep each key's order, it took an added partition's record only once its home had reached an end that was confirmed afterwards. In a backlog, that is the whole home.
 Its watermark stood still meanwhile, so a key's events ran seconds ahead of its timers. If both lead to a broadcast lookup, the timers then saw the events' tables ([KN4b](../bugs/bug-KN4b-timer-in-a-backlog.md)).
@@ -18,7 +18,7 @@ Only the last was built. The others lost by argument.
 Records are ordered by their cuts, and not by their windows' times. A leap of the clock widens a window by minutes, and leaves its cut alone.
 
 ## Cost
-Only a range that has timers, event time and several sources, on the way to a lookup, pays anything. While its tables are quiet, no record waits. After a change, a record waits until the other sources have been read up to its arrival.
+Only a range that has several sources, on the way to a lookup, pays anything. At first it also had to have timers and event time, which left [KN4g](../bugs/bug-KN4g-a-sender-that-lags-behind-a-growth.md). While its tables are quiet, no record waits. After a change, a record waits until the other sources have been read up to its arrival.
 So an open transaction or an outage in an added partition now delays the home's events too. The range's watermark waited for those already. The cost in processor time was not measured.
 
 So does a record whose time is in doubt, until it is answered for. Within a gap the home still goes first, since a timer there sees the gap's end anyway.

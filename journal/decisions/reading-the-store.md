@@ -43,7 +43,7 @@ so probably before any working set of that traffic was saved. Nearly every event
 **A quarter of the threads that read for events now have normal priority.** All had a low one, so that they could not starve the loop, but on full cores they then got 4% of their runnable time.
 Their requests follow their priority. Before, a large read had the priority of whichever thread had happened to start the pool's thread. This change was not measured by itself.
 
-With both, [at 10 GB](../../docs/scale.md#one-workers-share) the longest wait is 6.9 s, so **the target is still missed**. The new owner's log gives the parts:
+With both, at 10 GB the longest wait is 6.9 s, so **the target is still missed**. The new owner's log gives the parts:
 
 | s after its epochs began | |
 | --- | --- |

@@ -24,7 +24,7 @@ Only the last was built; the rest were judged from the times of each class.
 ## What it does
 A module's unit tests share a JVM, and each `*IT` has its own. There is one *lane* for every 8 cores and 12 GB, and a lane runs one JVM at a time.
 Eight is generous on purpose: a starved worker looks like a dead one. The simulator's searches run in simulated time and can wait, so they go beside
-the lanes, two at a time, each on half the cores and under `nice`. With one lane, everything runs in turn and has the whole machine. No test's limits, load or seeds changed.
+the lanes, two at a time, each on half the cores and under `nice`. They begin only when the chaos tests have ended, [which they used to starve](../bugs/bug-K63-unexplained-failed-runs.md#in-ci). With one lane, everything runs in turn and has the whole machine. No test's limits, load or seeds changed.
 
 Clusters that start together could be given the same port: each looked whether it was free, and bound it seconds later. `FreePorts` now leaves the
 port in TIME_WAIT, which turns away other seekers for a minute but not a server. A range of ports for each lane was the other way; it would have made

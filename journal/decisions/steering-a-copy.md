@@ -1,5 +1,7 @@
 # Steering a copy by why events wait
 
+The rules here have since been replaced: see [copies-in-idle-time.md](copies-in-idle-time.md).
+
 ## The problem
 The [first pacer](pacing.md) knew that events were late, but not why. On 2-core machines with 10 GB a worker, falling behind then fed on itself in three ways.
 

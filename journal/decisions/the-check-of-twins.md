@@ -68,6 +68,8 @@ The traits `PAUSED_LEADER_AT_THE_GROWTH` and `GROWTH_IN_TWO_STEPS` now do. On c7
 It also found that a raise of the level did not make workers take turns. The twins had excused every later row in a run with a raise, even long after it. `TURNS_AFTER_A_RAISE` raises the level in calm, and excuses nothing from six seconds later.
 They also missed [TB5](../bugs/bug-TB5-late-record-overtakes-after-a-growth.md), and still would.
 
+They missed [KN4f](../bugs/bug-KN4f-timers-in-processing-time.md) too, since no timer in processing time looked at a table or sent anything to a lookup. In `ALARMS_BEFORE_A_LOOKUP` a watchdog's timers do. Their records are dropped behind the lookup, and all others are judged as before.
+
 ### Wrong guesses
 - JX5 did not show in 48 seeds. A stage with event time has every read deny a growth, so the bug needs a stream without. It also needs records in the first half second, so scripts are now dense around a growth.
 - A topic that grew twice while no controller ran blocked the job. That was the check's operator, who named no numbers to `follow-input`, although the manual asks for them.
@@ -77,14 +79,15 @@ They also missed [TB5](../bugs/bug-TB5-late-record-overtakes-after-a-growth.md),
 
 A second reader accepted the last three changes. After them, a join was also allowed to count a held change by its timestamp if a node's clock has jumped, since the design keeps that rule for leaps.
 
-Three later changes have had no second reader:
+Three later changes followed. [A second reader accepted](../runs/second-readings-of-the-order-tests.md) the first two, and the third has had none:
 - **A raise counts from when the level is in force.** The status shows a level as soon as it is required. In seed 67 of 21eb6f1ce the workers were down, so the raise waited 17 s for their moves. The check held that backlog to level 3, and reported a miss by a sender that was 64 ms slow. The job was right.
 - **An input that grows while no controller runs is in a gap.** The check took the workers for witnesses, by a status from before the outage. But a range stands still at a growth until a leader has logged it, and nobody watches the new partitions. One of 400 seeds of `LOOKUP_BY_A_TIMER` showed that.
 - **A leap excuses only the joins that it can reach.** Some clock must have jumped between the event's arrival and its result, or a node must have started in that time after an earlier jump. With jumps alone, 7 of 40 seeds failed, and all passed once such starts counted: a node that starts brings its wrong clock, or goes a minute past a stored time.
 
 ## What it leaves out
 - A stream with late records grows only once, after a quiet second and under a leader's eyes. Otherwise [nobody can know](../../docs/guarantees.md#what-the-job-cannot-know) which records came first.
-- All senders learn of a growth at once.
+- All senders learn of a growth at once. `LookupsAfterAGrowthTest` has one that does not.
+- No window has early results. `BroadcastTimersTest` and `BroadcastTurnsTest` have those.
 - Compaction and retention take only what the job has read. Every restore is from a stop, so nothing may repeat.
 - No job has `idleAfter`, or a time to live in processing time. No call takes any time, so timers cannot starve events.
 - In a gap, a slow sender is held to miss nothing only if its own key had shown an error of over 1.2 s. `BroadcastClocksTest` has the other cases.

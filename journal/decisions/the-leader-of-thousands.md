@@ -81,7 +81,7 @@ All 13 processes shared four cores, which were 90% busy. The machine's load was 
 | p99 from about 90 s on, ms | 161 | 145 |
 
 Nearly all of that is Kafka's, whose quorum and clients had to notice a machine that says nothing. With 170 MB a worker, the run shows that the script works, and little about 10 GB.
-**Not run, for want of time:** `disasters DIR restart`, the key with 45,000 events/s that moves (`--traffic zipf:2 --rate 75000` makes one), and the shrink of `bench/crowd`.
+`disasters DIR restart` was not run. [Later runs](../runs/the-next-fleet-on-one-machine.md) have the key with 45,000 events/s that moves, a small `bench/crowd`, and the simulated figures again.
 
 ## What only separate machines can answer
 1. Does a real leader, with TLS, a cold compiler and real Kafka clients, keep its place while 1,600 workers rejoin? The simulator charges nothing for sockets, and its code is warm.
@@ -91,4 +91,4 @@ Nearly all of that is Kafka's, whose quorum and clients had to notice a machine 
 5. Is the 7 s that a shrink adds in `bench/crowd` the job's, or that of thirty workers to a core?
 
 A tenth of the 2 TB fleet should answer 2 and 4: 32 workers, 3 brokers and 2 controllers in three zones, with `moves-share --traffic zipf:0.8 --steps grow,hold`, and then `machine strike` with `lose` for one zone and `restart` for all.
-`bench/machines/disasters` rehearses both strikes. Questions 1, 3 and 5 need the workers and not the state, so `--slots` can put ten on a machine.
+`bench/machines/disasters` rehearses both strikes, and [that run has since been made](../runs/a-tenth-in-three-zones.md). Questions 1, 3 and 5 need the workers and not the state, so `--slots` can put ten on a machine.

@@ -45,7 +45,7 @@ These came with the later fixes of A2, K10, K22, K42, V3 and E5.
 
 | change | verdict |
 | --- | --- |
-| `aHandlerThatNeverEndsDoesNotStopAMoveForEver` is replaced by a test that the move waits, is named, and ends with a restart | Right, and as strict. The old one asked for a key to have two requests open, against PR39. The new one checks the block, its cause and the way out. PR9's "every order must end" now needs an operator when a handler never returns, which is none of the brief's faults. |
+| `aHandlerThatNeverEndsDoesNotStopAMoveForEver` is replaced by a test that the move waits, is named, and ends with a restart | Right, and as strict. The old one asked for a key to have two requests open, against PR39. The new one checks the block, its cause and the way out. PR9's "every order must end" now needs an operator when a handler never returns, which is outside the fault model. |
 | `DeadlyCallsTest` expects no hang and no death on old state, where it expected some and two | Stricter. The record must still be done. A new case holds PR58's one restart. |
 | The planted bug `take-an-earlier-attempts-answer` also lets a call that peeks read on | As strict. With that second patch alone 200 seeds of `REQUESTS` pass, so the catch is still of the first. But the first alone is no longer what is tried. |
 | `LocalClusterBugsIT`'s case for headers and `LargeViewTest`'s for a busy worker are ordinary tests | As strict, with the same assertions, and the first has three more. |

@@ -19,7 +19,7 @@ These changed with the later fixes, and have had no second reader yet.
 | `ImportTest.editsCountAndAListClosesItsGaps` corrects the export's count of cells | It removes lines (R5). |
 
 ## A saved working set in a new job
-This change has had no second reader yet.
+[A second reader accepted](second-readings-of-the-order-tests.md) this change.
 
 At `76e1dc936`, `./tidewater simulate --job INPUTS --seed 125` failed with "a new job starts with runs that are no part of its state". The run was a working set that a worker had saved before the cut.
 The checker was wrong: it refused every working set, but an incremental savepoint [keeps them on purpose](../decisions/incremental-savepoints.md). We think that no seed had one at its cut until `952ee5601` saved them sooner.

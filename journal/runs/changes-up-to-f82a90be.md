@@ -363,7 +363,7 @@ Newest first. Where two entries disagree, the higher one held. [The changelog](.
 - Fixed: an output whose `max.message.bytes` was set below 64 crashed its publisher. It now blocks like any other that refuses a record.
 - Fixed: outputs that were written just after an unclean election could be published again by a later failover, once the broker had forgotten their producer.
 - **A worker is no longer fenced because its job's code is slow.** A call that has not returned after the new `call-timeout` (30 s) is logged with its record and stack, and its worker
-  exits with 75. Only that record's range is then blocked, until an upgrade, `skip-record` or the new `retry-record`. See [slow calls and calls that hang](../../docs/operations.md#slow-calls-and-calls-that-hang).
+  exits with 75. Only that record's range is then blocked, until an upgrade, `skip-record` or the new `retry-record`. See [slow calls and calls that hang](../../docs/faults.md#slow-calls-and-calls-that-hang).
 - `savepoint import` [writes a savepoint](../../docs/importing-state.md) from an export's lines or from a `StateGenerator` in the job's jar, on several cores or machines. `bench --import` uses it.
 - A job that starts from a savepoint no longer rewrites its files, so **the savepoint stays in use until compaction has replaced them**. `savepoint detach` frees it sooner.
 - **Spares can run your job's code on samples of its input**, against scratch state and with no service called, if its provider's `allowsWarmUp()` says so.

@@ -141,7 +141,7 @@ The restart came in the middle of the last shrink, as a rehearsal for [the whole
 **The question.** The eighth run's fixes were tried on one machine, with a tenth of the state. What does the release add at full size, in each case? Two fleets share the cases again.
 A third has [sick machines](../../bench/sick/README.md), whose waits have been measured only with little state.
 
-The plain job at `ba815989`, with no profiler. [The manual](../../docs/benchmarks.md#rescales) has the figures. Every answer of both fleets was right. Only the printed summaries were kept.
+The plain job at `ba815989`, with no profiler. Every answer of both fleets was right. Only the printed summaries were kept.
 
 | the public load | no rescale | the relay then | grow | the relay then | shrink | the relay then |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |

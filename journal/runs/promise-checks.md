@@ -1,6 +1,6 @@
 # Every run of the check of the promises
 
-[The check](../../promises/README.md) judges [the list of promises](../../docs/promises.md) from outside, with every node as its own process. This page and the later readings, up to [the fifth](fifth-reading-after-f82a90be.md), have every run, failed ones too.
+[The check](../../promises/README.md) judges [the list of promises](../../promises/LIST.md) from outside, with every node as its own process. This page and the later readings, up to [the fifth](fifth-reading-after-f82a90be.md), have every run, failed ones too.
 No run is repeated to get a pass. Seconds are those of the storms. Unless a row says otherwise, a run had seven cores of a busy machine, so its latencies say nothing of PR8.
 
 ## The first runs, of `6bfbb9f`
@@ -181,7 +181,7 @@ They ran two at a time on eight cores, at a load average of about 60 to 160 on 3
 | 10106 | `forgotten-after-a-cut` | Passed, with 50,827 events. |
 | 10107 | `frozen-through-replace` | Passed, with 34,460 events, and the trap hit. |
 | 10108 | `wrong-clock-at-start`, `suspension` | Passed, with 36,074 events. |
-| 10109 | `new-release`, from `6bfbb9f` | **Failed** PR42. A controller of the old build exited twice with 1, when it met a control record of a later format. [That is documented](../../docs/savepoints.md#formats), and the judge does not allow for it. Every answer was right, for 224,693 events and 11 faults. |
+| 10109 | `new-release`, from `6bfbb9f` | **Failed** PR42. A controller of the old build exited twice with 1, when it met a control record of a later format. [That is documented](../../docs/formats.md#versions), and the judge does not allow for it. Every answer was right, for 224,693 events and 11 faults. |
 | 10110 | 300 | Passed, on a directory, with 678,196 events and 37 faults in two storms. Its second job took 152 s to come to rest, of the 180 allowed. |
 | 10122 | 80 | Passed, on a directory, with 269,447 events and 28 faults. |
 | 10123 | 80 | Passed, with 345,559 events and 25 faults. |
@@ -202,7 +202,7 @@ A second program judged the records of all these runs but the trials, for what t
 It required that no request reaches the service after the one that counted for the same or a later event of its key, that the offsets and epochs of reads never go back, and that a read comes from the owner that `status` names.
 It also required that no plan's number is given twice, that a healthy status covers every key, and that two exports of a savepoint are equal. All that held. It first objected to seed 10102, since it had the size of the key space wrong.
 
-The older traps' controls and Kafka 3.9 were not run. All 82 sentences of [the list](../../docs/promises.md) were compared with the frozen one, and are unchanged. The exception to PR32 that is noted beside it remains.
+The older traps' controls and Kafka 3.9 were not run. All 82 sentences of [the list](../../promises/LIST.md) were compared with the frozen one, and are unchanged. The exception to PR32 that is noted beside it remains.
 
 ## The runs among the last fixes
 Testers of single fixes made these on three or four cores of a full machine. None lost data or gave a wrong answer.

@@ -22,3 +22,11 @@ A test that is changed must stay as strict, and somebody who did not change it c
 | cd7aef7c8 | `JoinOrderTest` | The case of a key that must not go back pauses the controllers too. KN1a's expected failure asserts the stated rule. | As strict. The case needs a gap, and has the same rows. |
 | 6a13ac9c2 | `BroadcastStagesTest` | Expected failures and a lower bound become equality with calm. | Stricter. |
 | d0f7ea022 | `JoinOrderTest`, `JoinOrderBehindAStageTest` | A key's floor is asserted in a backlog with ticks. In a gap, a sound event behind an early stamp must now get its own row. | As strict, for a narrower promise: in a gap a key may go back, as in 9d552cb60. The old cases had asserted a row that breaks PR85. |
+| cb527ca06 | the twins' `Witnesses`, after seed 371 | An input that grows while no controller runs is in a gap. | Justified. No node reads the new partitions then, and [the guarantees](../../docs/guarantees.md#the-order-of-two-topics) list that gap. It is a little wider than it need be, since it also covers the job's other inputs. |
+| d1a6ab09e | the twins' `Witnesses`, after seed 67 | A raise counts from when the level is in force. | Justified. Nobody writes ticks before then. It takes the job's word for that, but `TURNS_AFTER_A_RAISE` stops doing so after six seconds, so a raise that never came into force would fail there. |
+| f63a131ad | the twins' `RowRules` | A timer in a gap may see the gap's end, and may no longer miss a change there. | Justified as a changed promise, which the manual states. It is stricter on misses and weaker on later rows. It also excuses events in that gap, even at a lookup in an earlier stage, which other recipes still hold to one second. |
+| e819327c8 | `InputSimulation`, after seed 125 | A restored job may begin with a working set. | Justified. Incremental savepoints keep those on purpose, and the check still wants the very file that the job had at the cut. |
+| 3c5bb24d5 | `StalledPartitionRemediesTest` | Deposed leaders fail their waiting writers. | Justified where the test limits the others' wait, since a commit with no answer waits for its timeout whatever the doubt. But the helper is shared, so a test with no such limit lost that fault too. It has it again. |
+| cc4f912c3 | `SilentMemberTest` | It allows the store half as many runs again after two minutes. | The history has no stricter form to compare with. Neither of its planted bugs showed that this bound notices a collector which deletes nothing. A third now does. |
+| 97258c1ac | `FeatureLevelsTest`, `GrownTableTest`, `VersionLoadTest`, `OutputIdsTest`, `RecordsInPartsTest`, `HeldBackOutputTest`, `BatchesTest`, `EarlierBuildsIT` | Cases at level 0 move to level 1, or reach the same state by an upgrade of the job. | As strict. |
+| 97258c1ac | five tests of level 0 | They are deleted. | Justified, since their behaviour is gone. The controller's own rewrite is still tested with full disks. But the two gates that close a term of f82a90be have no planted bug, and the simulator can no longer leave them such a term. Only `EarlierBuildsIT` reaches them. |

@@ -139,7 +139,7 @@ The control's compressed batches were not full either, since Kafka's producer go
 | Let the check allow for what a partition can take | It would have hidden all three causes. |
 
 ## A leader that was deposed behind a slow follower
-In that run of the shop's seed 5 a standby took over, though [a slow Kafka should depose none](../../docs/operations.md#slow-brokers-and-quotas). The brokers' logs showed why. The control log had been quick for 25 s, presumably since the slow
+In that run of the shop's seed 5 a standby took over, though [a slow Kafka should depose none](../../docs/faults.md#slow-brokers-and-quotas). The brokers' logs showed why. The control log had been quick for 25 s, presumably since the slow
 follower had dropped out of its in-sync replicas, while one journal partition was still slow. The leader's last control record and a probe of that journal had the same stamp, to the millisecond, so we take it that they left in one request.
 A request is answered when its slowest partition is. The leader wrote nothing for 3.9 s, and the standby's three probes got in at once.
 

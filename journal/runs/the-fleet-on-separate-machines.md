@@ -121,7 +121,8 @@ Many things changed between the two, and so did the machines. The loaders now al
 with eight brokers' elections and 600 GB from the store. Is every answer right then, and do results flow within 10 s of Kafka's return, and within 60 s after everything restarts?
 A round without faults comes first, since the import is most of the cost, and moves have changed.
 
-One run at `9bbf4a07`, for about 760 core-hours. [The manual](../../docs/scale.md#the-whole-fleet) has its figures, and [a table](the-fleet-under-faults-seconds.csv) each second.
+One run at `9bbf4a07`, for about 760 core-hours. [A table](the-fleet-under-faults-seconds.csv) and [a chart](charts/third-fleet.svg) have each second. All 4,309,383,911 answers were right.
+The steady p99 was 246 ms. The grow added 240 ms and landed after 121 s, and the shrink added 494 and landed after 146. A move with faults cost a longest wait of 7.4 s. [A later run](where-the-time-goes.md#faults) repeated the two disasters.
 
 | what happened | what it showed |
 | --- | --- |

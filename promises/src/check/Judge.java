@@ -14,7 +14,7 @@ import job.Rules;
 import job.Rules.Event;
 import job.Rules.Head;
 
-/** Argument DIR: judges a record against the promises in docs/promises.md. It needs nothing but the record. */
+/** Argument DIR: judges a record against the promises in promises/LIST.md. It needs nothing but the record. */
 public final class Judge {
     /** An event that must be applied, with the watermark before it. */
     record Due(Event event, int partition, long offset, long watermark) {}

@@ -45,7 +45,7 @@ public final class Run {
         }
         Strains.prepare(cluster, trap);
         if (trap.startsWith("trials=level")) {
-            cluster.controllerOptions.addAll(List.of("--feature-level", "0"));
+            cluster.controllerOptions.addAll(List.of("--feature-level", "1"));
         }
         cluster.brokerSettings.addAll(Traps.brokerSettings(trap));
         note(
@@ -409,6 +409,8 @@ public final class Run {
                 .deleteTopics(List.of("tidewater.main.journal", "tidewater.main.control", "tidewater.main.to.relay"))
                 .all()
                 .get();
+        // IMPORT also checks an export and an import, and HEIR_PARTITIONS a rewrite. Off by default, since the plain
+        // restore then goes unchecked. Turn them on after a change to either. See journal/runs/promise-checks.md.
         cluster.savepoint = System.getenv("IMPORT") == null ? id : exportAndImport(id);
         if (System.getenv("HEIR_PARTITIONS") != null) {
             cluster.partitions = Integer.parseInt(System.getenv("HEIR_PARTITIONS"));

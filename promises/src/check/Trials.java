@@ -449,22 +449,22 @@ final class Trials {
         storm.forEach(Run::join);
     }
 
-    /** The job began at feature level 0. In one storm it rises, and from then on the orders that come in bursts are combined. */
+    /** The job began at feature level 1, and it rises in one storm. */
     private void raiseLevel(int stormSeconds) {
         senders.bursting = true;
-        if (level() != 0) {
+        if (level() != 1) {
             note(
                     "broken",
-                    "PR83: the controllers keep the job at level 0, but it has " + clients.status.path("features"));
+                    "PR83: the controllers keep the job at level 1, but it has " + clients.status.path("features"));
         }
         List<Thread> storm = run.storm(stormSeconds);
         sleep(stormSeconds * 300L);
         faults.move();
-        for (long end = now() + 180_000_000; level() < 1 && now() < end; sleep(1000)) {
+        for (long end = now() + 180_000_000; level() < 2 && now() < end; sleep(1000)) {
             clients.order("raise-feature-level", "{\"confirm\":true}");
         }
         note(
-                level() > 0 ? "raised" : "broken",
+                level() > 1 ? "raised" : "broken",
                 "PR83: after raise-feature-level the job has " + clients.status.path("features"));
         cluster.controllerOptions.clear();
         storm.forEach(Run::join);

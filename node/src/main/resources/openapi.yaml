@@ -39,6 +39,7 @@ paths:
         - {name: from, in: query, description: The first of a map's keys or a list's positions., schema: {type: string}}
         - {name: until, in: query, description: The first that is left out., schema: {type: string}}
         - {name: limit, in: query, description: The most entries for each key., schema: {type: integer, default: 1000, maximum: 10000}}
+        - &versions {name: versions, in: query, description: Adds to each value the version that a mend needs., schema: {type: boolean, default: false}}
         - $ref: "#/components/parameters/stale"
       responses:
         "200":
@@ -60,7 +61,8 @@ paths:
                         epoch: {type: integer}
                         offset: {type: integer}
                         value: {description: Of a value or a view; null if there is none.}
-                        entries: {type: array, items: {type: object, properties: {at: {}, value: {}}}}
+                        version: {type: string}
+                        entries: {type: array, items: {type: object, properties: {at: {}, value: {}, version: {type: string}}}}
                         next: {description: "If the limit was reached, where to go on from. Pass it as from."}
   /v1/scan:
     get:
@@ -72,6 +74,7 @@ paths:
         - {name: prefix, in: query, description: Only the keys whose bytes begin with this., schema: {type: string}}
         - {name: limit, in: query, description: The most values or entries in the page., schema: {type: integer, default: 1000, maximum: 10000}}
         - {name: cursor, in: query, description: The next of the page before., schema: {type: string}}
+        - *versions
       responses:
         "200":
           description: Each key is read as it would be alone. A page may be short or empty, and only one without next is the last.
@@ -84,6 +87,34 @@ paths:
                   stage: {type: string}
                   results: {type: array, description: "As those of /v1/state, for the keys that have the state.", items: {type: object}}
                   next: {type: string}
+  /v1/mend:
+    post:
+      operationId: mendKey
+      summary: Changes one value or map entry of one key. After a 503 it may still be made, and the same request can be sent again.
+      parameters:
+        - {name: key, in: query, required: true, schema: {type: string}}
+        - {name: name, in: query, required: true, description: The state., schema: {type: string}}
+        - {name: stage, in: query, description: Needed only if more than one could be meant., schema: {type: string}}
+        - {name: at, in: query, description: The key of a map's entry., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [id, reason, version]
+              properties:
+                id: {type: string, description: The key takes only one change with this id.}
+                reason: {type: string}
+                version: {type: string, description: "As it was read, or none for what does not exist."}
+                value: {description: As a read shows one.}
+                delete: {type: boolean, description: Instead of a value.}
+      responses:
+        "200":
+          description: The change is committed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Mended"}}}
+        "409": {$ref: "#/components/responses/Refused"}
+        "412": {$ref: "#/components/responses/Refused"}
   /v1/savepoints:
     post:
       operationId: takeSavepoint

@@ -11,6 +11,7 @@ here=$(cd "$(dirname "$0")" && pwd)
 out=$here/$1 tidewater=$2/tidewater lib=$2/lib kind=$3 job=$4
 case $job in
   metering) inputs=readings outputs='usage notices' ;;
+  metering-accounts) inputs=readings outputs='usage notices accounts' ;;
   balances) inputs=deposits outputs=balances ;;
   billing) inputs='billing-tariffs billing-customers billing-usage' outputs='billing-invoices billing-revenue billing-unbilled' ;;
   orders) inputs='shop.public.customers shop.public.orders' outputs=named-orders ;;
@@ -50,11 +51,13 @@ send_all() {
 
 results() {
   for topic in $outputs; do kcat -C -q -e -b "$bootstrap" -t "$topic" -f '%t\t%k\t%s\n'; done |
-    awk -F '\t' '$1 == "usage" { last[$2] = $0; next } { print } END { for (key in last) print last[key] }' | LC_ALL=C sort
+    awk -F '\t' '$1 == "usage" || $1 == "accounts" { last[$1, $2] = $0; next } { print } END { for (key in last) print last[key] }' | LC_ALL=C sort
 }
 
 savepoint() {
   send_all before
+  # Its customers can take 20 s to count as idle, and its first results wait for that.
+  [ "$job" != billing ] || sleep 25
   "$tidewater" savepoint take --dir "$cluster"
   results >"$scratch/before"
   send_all after

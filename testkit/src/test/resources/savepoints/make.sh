@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# make.sh RELEASE DISTRIBUTION: adds that release's directory, as README.md describes. It needs kcat, a JDK and this tree's compiled tests.
+# make.sh DIRECTORY DISTRIBUTION JOB_CLASS: adds that directory, as README.md describes. It needs kcat, a JDK and this tree's compiled tests.
 set -euo pipefail
 
-[ $# = 2 ] || { echo "usage: make.sh RELEASE DISTRIBUTION" >&2; exit 2; }
+[ $# = 3 ] || { echo "usage: make.sh DIRECTORY DISTRIBUTION JOB_CLASS" >&2; exit 2; }
 here=$(cd "$(dirname "$0")" && pwd)
-out=$here/$1 tidewater=$2/tidewater
+out=$here/$1 tidewater=$2/tidewater job=$3
 scratch=$(mktemp -d)
 cluster=$scratch/cluster
 trap '"$tidewater" down --dir "$cluster" >/dev/null; rm -rf "$scratch"' EXIT
@@ -20,10 +20,14 @@ answers() {
   kcat -C -q -e -b "$bootstrap" -t answers -f '%k %s\n' | LC_ALL=C sort
 }
 
+last_rows() {
+  kcat -C -q -e -b "$bootstrap" -t rows -f '%k %s\n' | awk '{ last[$1] = $0 } END { for (key in last) print last[key] }' | LC_ALL=C sort
+}
+
 mkdir "$out" "$out/store"
 mkdir -p "$scratch/job/META-INF/services" "$scratch/job/dev/tidewater/testkit"
-echo dev.tidewater.testkit.EveryKindOfState >"$scratch/job/META-INF/services/dev.tidewater.api.JobProvider"
-cp "$here"/../../../../target/test-classes/dev/tidewater/testkit/EveryKindOfState*.class "$scratch/job/dev/tidewater/testkit"
+echo "dev.tidewater.testkit.$job" >"$scratch/job/META-INF/services/dev.tidewater.api.JobProvider"
+cp "$here"/../../../../target/test-classes/dev/tidewater/testkit/{EveryKindOfState,LaterOperators}*.class "$scratch/job/dev/tidewater/testkit"
 jar --create --file "$scratch/job.jar" -C "$scratch/job" .
 
 TIDEWATER_WARM_UP=0 "$tidewater" up --dir "$cluster" --jar "$scratch/job.jar" --workers 2 --partitions 2 --worker-heap 256m | tee "$scratch/up"
@@ -35,4 +39,5 @@ send 120 200
 answers >"$scratch/before"
 send 200 320
 answers | LC_ALL=C comm -13 "$scratch/before" - >"$out/later-answers.txt"
+[ "$job" != LaterOperators ] || last_rows >"$out/last-rows.txt"
 cp "$cluster"/store/savepoint.* "$out/store"

@@ -105,9 +105,8 @@ public final class EventTime<V> {
     }
 
     // Lets a late event correct a result. Off by default, since windows must then be kept for that long, and readers
-    // must
-    // take corrections. Turn it on when results are due sooner than the last events come. No gain was measured. See
-    // journal/decisions/corrections-and-erasure.md.
+    // must take corrections. Turn it on when results are due sooner than the last events come. No gain was measured.
+    // See journal/decisions/corrections-and-erasure.md.
     /**
      * Lets an event that is up to this much behind the watermark go on to the operators, and not to the {@linkplain #lateTo late topic}.
      * A window {@code withUpdates()} then corrects its result, and {@code joinAsOf} gives the event the row of its time.

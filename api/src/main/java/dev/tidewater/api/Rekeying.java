@@ -98,6 +98,8 @@ final class Rekeying<K, V> {
         back.hasOnlyOperatorsTimers = whole.hasOnlyOperatorsTimers;
         back.aroundTimers = whole.aroundTimers;
         back.view = whole.view;
+        back.afterMend = whole.afterMend;
+        back.mendRules = whole.mendRules;
         back.resources = whole.resources;
         back.erasesFunctionsTimers = whole.erasesFunctionsTimers;
         back.outputs = whole.outputs;

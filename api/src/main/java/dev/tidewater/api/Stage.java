@@ -4,8 +4,12 @@ import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeyUse;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -132,6 +136,11 @@ public final class Stage<K, V> {
         return parts.isStreamAndTable;
     }
 
+    /** Whether it is a table whose changes the job also takes as events, or those of a join of it with another table. */
+    public boolean showsChanges() {
+        return parts.showsChanges;
+    }
+
     /** Whether it is a table for plain joins alone, which never see a row that was deleted before the job began. */
     public boolean needsOnlyLatestRows() {
         return parts.needsOnlyLatestRows;
@@ -145,6 +154,11 @@ public final class Stage<K, V> {
     /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
     public boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
         return parts.takesOnlyRowsFrom.contains(sender.name());
+    }
+
+    /** If it keeps the tables of all its senders, and so needs all that their sources hold, the name of a state that has rows. */
+    public Optional<String> tableState() {
+        return Optional.ofNullable(parts.tableState);
     }
 
     /** Whether it goes on past records that compaction removed before they were read. */
@@ -181,6 +195,15 @@ public final class Stage<K, V> {
         return parts.view;
     }
 
+    public @Nullable MendFunction<K> afterMend() {
+        return parts.afterMend;
+    }
+
+    /** Null for a state of the job's own, which a mend may change in any way. */
+    public @Nullable MendRule<?> mendRuleOf(StateSpec state) {
+        return parts.mendRules.get(state.name());
+    }
+
     /** Whether spare workers may run it on samples of the input. */
     public boolean warmsUp() {
         return parts.warmsUp;
@@ -209,9 +232,15 @@ public final class Stage<K, V> {
         return parts.tableLookup;
     }
 
-    /** How the records for its window may be combined before they are sent. */
+    /** How the records for its window or aggregate may be combined before they are sent. */
     public @Nullable Combiner<V, ?> combiner() {
         return parts.combiner;
+    }
+
+    /** Gives its {@link #combiner} a partial aggregate, in a context like that of its function. */
+    public void merge(K key, byte[] partial, Context context) throws Exception {
+        Combiner<V, ?> combiner = Objects.requireNonNull(parts.combiner);
+        parts.expiry.<K, byte[]>aroundEvents(combiner::merge).process(key, partial, context);
     }
 
     /** Whether even what compaction removed from a new job's backlog is a loss. */
@@ -346,6 +375,12 @@ public final class Stage<K, V> {
             return this;
         }
 
+        /** Not for jobs. See {@link Stage#showsChanges}. */
+        public Builder<K, V> showingChanges() {
+            parts.showsChanges = true;
+            return this;
+        }
+
         /** Not for jobs. See {@link Stage#needsOnlyLatestRows}. */
         public Builder<K, V> needingOnlyLatestRows() {
             parts.needsOnlyLatestRows = true;
@@ -355,6 +390,12 @@ public final class Stage<K, V> {
         /** Not for jobs. See {@link Stage#readsVersions}. */
         public Builder<K, V> readingVersions() {
             parts.readsVersions = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#tableState}. */
+        public Builder<K, V> keepingTablesIn(String state) {
+            parts.tableState = state;
             return this;
         }
 
@@ -447,6 +488,18 @@ public final class Stage<K, V> {
             return this;
         }
 
+        /** Without this, an output shows a change that {@code tidewater mend} has made only with the key's next result. */
+        public Builder<K, V> afterMend(MendFunction<K> afterMend) {
+            parts.afterMend = afterMend;
+            return this;
+        }
+
+        /** Not for jobs. A pipeline names the states of its steps. */
+        public Builder<K, V> mendingBy(Map<String, MendRule<?>> rules) {
+            parts.mendRules = Map.copyOf(rules);
+            return this;
+        }
+
         // Keeps a stage with effects of its own from repeating them on old records. Off by default, since no job from
         // a jar is warmed up unless its provider allows it. Turn it on for such a stage in a job whose provider does.
         // No gain was measured. See journal/bugs/bug-K41-spares-repeat-effects.md.
@@ -534,6 +587,12 @@ public final class Stage<K, V> {
         /** Gives each element of a list a time to live. Asking for the size then reads the list. */
         public Builder<K, V> expiring(ListSpec<?> state, Ttl ttl) {
             parts.expiry.add(state, ttl);
+            return this;
+        }
+
+        /** Not for jobs. See {@link Expiry#keepReadableWhileLate}. */
+        public Builder<K, V> keepingReadableWhileLate(StateSpec state) {
+            parts.expiry.keepReadableWhileLate(state.name());
             return this;
         }
 

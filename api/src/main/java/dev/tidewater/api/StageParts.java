@@ -4,8 +4,10 @@ import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.Expiry;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeyUse;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,12 +26,16 @@ final class StageParts<K, V> implements Cloneable {
     boolean takesTombstones;
     boolean readsTable;
     boolean isStreamAndTable;
+    boolean showsChanges;
     boolean needsOnlyLatestRows;
     boolean acceptsCompaction;
     boolean needsWholeBacklog;
     boolean erasesFunctionsTimers;
     boolean hasOnlyOperatorsTimers;
     boolean readsVersions;
+
+    @Nullable
+    String tableState;
 
     KeyLayout keyLayout = KeyLayout.SENDERS_BYTES;
     boolean isFront;
@@ -62,6 +68,12 @@ final class StageParts<K, V> implements Cloneable {
 
     @Nullable
     View<K> view;
+
+    @Nullable
+    MendFunction<K> afterMend;
+
+    /** For the states of a pipeline's steps, by their names. */
+    Map<String, MendRule<?>> mendRules = Map.of();
 
     List<Output<?, ?>> outputs = List.of();
 

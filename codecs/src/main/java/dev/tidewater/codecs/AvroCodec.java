@@ -108,10 +108,8 @@ public final class AvroCodec<T> implements Codec<T> {
     }
 
     // Lets stored values change as Avro resolves them. Off by default, since they change for good and in silence. Turn
-    // it
-    // on when an upgrade is refused with its name and that change is meant, or was made under an earlier release. No
-    // gain
-    // was measured. See journal/bugs/bug-TK10-avro-resolutions.md.
+    // it on when an upgrade is refused with its name and that change is meant, or was made under an earlier release. No
+    // gain was measured. See journal/bugs/bug-TK10-avro-resolutions.md.
     /** Lets an upgrade read stored values with a loss: a {@code long} as a {@code float}, or a removed symbol as its enum's default. */
     public AvroCodec<T> withLossyUpgrades() {
         return withSettings(sortsMaps, true);

@@ -64,20 +64,23 @@ public final class ProtobufCodec<T extends MessageLite> implements Codec<T> {
         return new ProtobufCodec<>(parser, null, false, false, false);
     }
 
+    // Lets a key with an unknown field go on. Off by default, since only the job knows whether that field tells keys
+    // apart. Turn it on when a record waits with its name. See journal/bugs/bug-CL8-protobuf-key-gains-a-field.md.
     /** It has no effect on values, which keep their unknown fields, or with {@code protobuf-javalite}, which does not show them. */
     public ProtobufCodec<T> withUnknownKeyFields(UnknownKeyFields choice) {
         return new ProtobufCodec<>(parser, choice, readsFiveByteNegatives, readsMergedMessages, isForKeys);
     }
 
-    // Off by default, since it would misread a sender's wider type. Turn it on when a record waits with its name.
-    // See journal/bugs/bug-TN4-five-byte-negatives.md.
+    // Lets such records go on. Off by default, since it would misread a sender's wider type. Turn it on when a record
+    // waits with its name. See journal/bugs/bug-TN4-five-byte-negatives.md.
     /** Says that a sender writes a negative {@code int32} or enum in five bytes, which could also be a wider type's number. */
     public ProtobufCodec<T> withFiveByteNegatives() {
         return new ProtobufCodec<>(parser, unknownKeyFields, true, readsMergedMessages, isForKeys);
     }
 
-    // Off by default, since it would cut a sender's list to its last element. Turn it on when a record waits with its
-    // name, and the sender has no list. See journal/bugs/bug-GL7-list-read-as-its-last-element.md.
+    // Lets such records go on. Off by default, since it would cut a sender's list to its last element. Turn it on when
+    // a record waits with its name, and the sender has no list. See
+    // journal/bugs/bug-GL7-list-read-as-its-last-element.md.
     /** Says that a sender joins messages end to end, so that the last value of a field or a {@code oneof} counts. */
     public ProtobufCodec<T> withMergedMessages() {
         return new ProtobufCodec<>(parser, unknownKeyFields, readsFiveByteNegatives, true, isForKeys);

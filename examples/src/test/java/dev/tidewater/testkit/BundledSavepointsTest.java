@@ -43,18 +43,21 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BundledSavepointsTest {
     private static final String FIRST_RELEASE = "938f2d33";
-    private static final List<String> RELEASES = List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0", "9d552cb60");
+    private static final List<String> RELEASES =
+            List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0", "9d552cb60", "0.3.0");
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
     private static final Map<String, String> ADDED_IN =
-            Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0");
-    private static final List<String> IN_NO_RELEASE_YET = List.of("metering-accounts");
+            Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0", "metering-accounts", "0.3.0");
+    private static final List<String> UPSERTS = List.of("usage", "accounts");
     private static final int PARTITIONS = 2;
+
+    /** Some of the readings are late, so they may reach their account before or after its hour has closed. */
+    private static final String DEPENDS_ON_TIMING = "hours";
 
     static Stream<Arguments> savepoints() {
         return ServiceLoader.load(JobProvider.class).stream()
                 .map(ServiceLoader.Provider::get)
                 .filter(provider -> provider.getClass().getName().startsWith("dev.tidewater.examples."))
-                .filter(provider -> !IN_NO_RELEASE_YET.contains(provider.name()))
                 .flatMap(provider -> releasesWith(provider.name()).stream()
                         .map(release -> Arguments.of(release, Named.of(provider.name(), provider))));
     }
@@ -118,8 +121,11 @@ class BundledSavepointsTest {
     private static List<String> results(Job job, JobHarness harness) {
         List<String> results = new ArrayList<>();
         for (String topic : job.outputTopics()) {
+            if (topic.equals(DEPENDS_ON_TIMING)) {
+                continue;
+            }
             List<Map.Entry<String, String>> records = harness.take(topic, Codecs.STRING, Codecs.STRING);
-            for (Map.Entry<String, String> record : topic.equals("usage") ? lastOfEachKey(records) : records) {
+            for (Map.Entry<String, String> record : UPSERTS.contains(topic) ? lastOfEachKey(records) : records) {
                 results.add(topic + "\t" + record.getKey() + "\t" + record.getValue());
             }
         }

@@ -221,7 +221,7 @@ class DeploymentIT {
                     .isEqualTo(401);
             assertThat(send(request(pod, "/v1/scan?name=any", reader)).statusCode())
                     .isEqualTo(403);
-            for (String path : List.of("/v1/rescale", "/v1/repartition")) {
+            for (String path : List.of("/v1/rescale", "/v1/repartition", "/v1/mend")) {
                 assertThat(send(post(request(pod, path, guess))).statusCode()).isEqualTo(401);
                 assertThat(send(post(request(pod, path, reader))).statusCode()).isEqualTo(403);
             }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.node.setup.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,9 +59,9 @@ class EarlierBuildsIT {
     void aJobOfF82a90beWhoseNodesWereKilledIsTakenOverWithItsStateAndNoRepeats() throws Exception {
         unpack("f82a90be/running-metering.zip", directory);
         try (TestCluster cluster = new TestCluster(directory)) {
-            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=0")
+            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=1")
                     .succeeds();
-            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 0 to 3");
+            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 1 to 3");
 
             assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
         }
@@ -78,14 +79,26 @@ class EarlierBuildsIT {
         }
     }
 
+    @Test
+    void soIsOneOfRelease03AtFeatureLevel3() throws Exception {
+        unpack("0.3.0/running-metering.zip", directory);
+        try (TestCluster cluster = new TestCluster(directory)) {
+            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory).succeeds();
+
+            assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
+        }
+    }
+
     /** Billing has a join as of event time, a broadcast table and corrected windows. Orders has a plain join. */
     @ParameterizedTest
     @CsvSource({
-        "billing, billing-usage, billing-invoices billing-revenue billing-unbilled",
-        "orders, shop.public.customers shop.public.orders, named-orders"
+        "9d552cb60, 2, billing, billing-usage, billing-invoices billing-revenue billing-unbilled",
+        "9d552cb60, 2, orders, shop.public.customers shop.public.orders, named-orders",
+        "0.3.0, 3, billing, billing-usage, billing-invoices billing-revenue billing-unbilled",
+        "0.3.0, 3, orders, shop.public.customers shop.public.orders, named-orders"
     })
-    void soAreJobsOf9d552cb60AtFeatureLevel2(String job, String inputs, String outputs) throws Exception {
-        unpack("9d552cb60/stopped-" + job + ".zip", directory);
+    void soAreJobsWithJoins(String release, int level, String job, String inputs, String outputs) throws Exception {
+        unpack(release + "/stopped-" + job + ".zip", directory);
         Endpoint address = Endpoint.reserve();
         StockKafka kafka = new StockKafka(address.toString());
         try (Run _ = Run.tidewater(
@@ -103,9 +116,12 @@ class EarlierBuildsIT {
                             "--workers=2",
                             "--partitions=2",
                             "--worker-heap=256m",
-                            "--feature-level=2")
+                            "--feature-level=" + level)
                     .succeeds();
-            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 2 to 3");
+            if (level < Feature.LATEST_LEVEL) {
+                assertThat(cluster.run("raise-feature-level", "--yes").succeeds())
+                        .contains("from feature level " + level + " to " + Feature.LATEST_LEVEL);
+            }
 
             for (String topic : inputs.split(" ", -1)) {
                 sendTheRest(kafka, topic, Files.readAllLines(FILES.resolve("inputs/" + topic + ".before.tsv")));

@@ -87,13 +87,21 @@ class MonitoringIT {
 
     @Test
     @Order(1)
-    void theMetricsTellWhatWasSent() {
+    void theMetricsTellWhatWasSent() throws IOException {
+        assertThat(get(controller + "/metrics")).contains("tidewater_job_savepoint_age_seconds +Inf");
         await().atMost(Run.PATIENCE).untilAsserted(() -> {
             assertThat(valueOf("tidewater_rejects_total", first.http())).isEqualTo(1);
             assertThat(valueOf("tidewater_latency_seconds_count", first.http())).isGreaterThan(400);
             assertThat(valueOf("tidewater_job_events_per_second", controller)).isBetween(300.0, 500.0);
             assertThat(valueOf("tidewater_job_hottest_key_events_per_second", controller))
                     .isBetween(150.0, 250.0);
+            assertThat(valueOf("tidewater_stage_latency_seconds_count{stage=\"readings\"}", first.http()))
+                    .isGreaterThan(400);
+            assertThat(valueOf("tidewater_stage_busy_seconds_total{stage=\"readings\"}", first.http()))
+                    .isPositive();
+            assertThat(valueOf("tidewater_job_busy_ratio", controller)).isStrictlyBetween(0.0, 1.0);
+            assertThat(valueOf("tidewater_job_end_to_end_p99_seconds", controller))
+                    .isPositive();
         });
     }
 
@@ -194,6 +202,15 @@ class MonitoringIT {
                         log(first.id()),
                         log(worker.id())))
                 .allSatisfy(text -> assertThat(text).isNotEmpty().doesNotContain("busy/meter", "meter-1", "broken"));
+    }
+
+    @Test
+    @Order(7)
+    void theLastSavepointHasAnAge() throws IOException {
+        cluster.run("savepoint", "take").succeeds();
+
+        assertThat(valueOf("tidewater_job_savepoint_age_seconds", controller))
+                .isBetween(0.0, (double) Run.PATIENCE.toSeconds());
     }
 
     private static void send(String key, String value) {

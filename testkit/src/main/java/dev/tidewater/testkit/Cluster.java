@@ -3,7 +3,10 @@ package dev.tidewater.testkit;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.controller.Controller;
 import dev.tidewater.engine.controller.autoscale.Scaling;
+import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.starts.EndOrder;
+import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
@@ -22,6 +25,7 @@ import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.protocol.Verdict;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.protocol.WorkerInfo;
@@ -37,6 +41,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
@@ -97,12 +102,16 @@ final class Cluster {
     private final MemoryStore store = new MemoryStore();
     private final SplittableRandom random = new SplittableRandom(0);
     private final WatchedLog log;
-    private final Client client;
+    private final Optional<Origin> origin;
     private final List<String> abandoned = new ArrayList<>();
     private final List<String> sameFields;
     private final Map<String, Node> running = new LinkedHashMap<>();
     private final MetricChanges metricsOfEnded = new MetricChanges();
-    private Node worker;
+
+    /** Null until the job is created, as is the worker. */
+    private @Nullable Client client;
+
+    private @Nullable Node worker;
     private int workersStarted;
     private @Nullable Throwable thrown;
 
@@ -111,11 +120,36 @@ final class Cluster {
         this.jobs = jobs;
         Job job = jobs.get();
         this.log = new WatchedLog(loop, TOPICS, job.outputTopics(), partitions);
-        Optional<Origin> origin = past.layOut(store, log);
+        this.origin = past.layOut(store, log);
         this.sameFields = origin.map(it -> it.schema().sameFields()).orElse(List.of());
-        Ports ports = portsAt(CONTROLLERS.getFirst());
+    }
+
+    /** Creates the job, and has its first worker take it up. */
+    void start() {
+        Job job = create(Optional.empty());
+        command(new Command.Rescale(1));
+        job.stages().stream()
+                .filter(stage ->
+                        stage.tableLookup() != null || !stage.broadcastTables().isEmpty())
+                .forEach(join -> orderByArrival(join.name()));
+    }
+
+    /** Creates the job with an end, and runs it until it has come there. */
+    void runUntil(long millis) {
+        var _ = create(Optional.of(EndOrder.at(millis)));
+        var _ = this.<Verdict>ask((asked, then) -> asked.command(new Command.Rescale(1), then));
+        await("the job to end", status -> status.until().filter(Until::hasEnded).isPresent());
+        stop();
+    }
+
+    boolean isCreated() {
+        return client != null;
+    }
+
+    private Job create(Optional<EndOrder> until) {
+        Job job = jobs.get();
         this.client = Controller.start(
-                        ports,
+                        portsAt(CONTROLLERS.getFirst()),
                         SETTINGS,
                         TOPICS.job(),
                         job,
@@ -124,13 +158,10 @@ final class Cluster {
                         Scaling.MANUAL,
                         Site.UNNAMED,
                         ControllerLevels.UNPINNED)
+                .following(new Orders("", 0, List.of(), InputStarts.NONE, until))
                 .client();
         this.worker = startWorker();
-        command(new Command.Rescale(1));
-        job.stages().stream()
-                .filter(stage ->
-                        stage.tableLookup() != null || !stage.broadcastTables().isEmpty())
-                .forEach(join -> orderByArrival(join.name()));
+        return job;
     }
 
     private void orderByArrival(String stage) {
@@ -154,7 +185,7 @@ final class Cluster {
     }
 
     void move() {
-        Node old = worker;
+        Node old = Objects.requireNonNull(worker);
         worker = startWorker();
         command(new Command.Drain(old.id()));
     }
@@ -166,7 +197,7 @@ final class Cluster {
      *     the clock again, or it could never see a partition go idle.
      */
     void crashAtNextCommit(long sinceMillis) {
-        Node doomed = worker;
+        Node doomed = Objects.requireNonNull(worker);
         log.insteadOfNextCommit(() -> end(doomed));
         runUntilQuiet();
         log.insteadOfNextCommit(null);
@@ -212,7 +243,7 @@ final class Cluster {
 
     <T> T ask(BiConsumer<Client, Consumer<Result<T>>> question) {
         List<Result<T>> answers = new ArrayList<>();
-        question.accept(client, answers::add);
+        question.accept(Objects.requireNonNull(client, "the job has yet to be created"), answers::add);
         while (answers.isEmpty()) {
             step();
         }
@@ -296,7 +327,7 @@ final class Cluster {
 
     private void awaitHandover() {
         await(
-                worker.id() + " to take over",
+                Objects.requireNonNull(worker).id() + " to take over",
                 status -> status.plan().finished() && status.workers().size() == 1);
     }
 

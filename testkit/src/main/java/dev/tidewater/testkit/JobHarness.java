@@ -16,6 +16,7 @@ import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.StoredState;
+import dev.tidewater.engine.controller.starts.EndOrder;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +58,16 @@ public final class JobHarness {
     private boolean gathering;
     private boolean hasWaitingEvents;
     private int sent;
+    private long latestStampMillis;
+    private int mendCount;
 
     JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions, Cluster.Past past) {
+        this(past, jobs, disruption, partitions);
+        cluster.start();
+    }
+
+    /** One whose job has yet to be created. */
+    private JobHarness(Cluster.Past past, Supplier<Job> jobs, Disruption disruption, int partitions) {
         Supplier<Job> laidOut = () -> KeyLayouts.OF_NEW_JOB.applyTo(jobs.get().requireWhole(), List.of());
         this.job = laidOut.get();
         this.disruption = disruption;
@@ -83,6 +93,23 @@ public final class JobHarness {
             throw new IllegalArgumentException("a topic needs at least one partition, not " + partitions);
         }
         return new JobHarness(jobs, disruption, partitions, Cluster.Past.NONE);
+    }
+
+    /**
+     * Runs a job as {@code --until} does, over the records that an action sends beforehand. It has ended when this returns, so its outputs
+     * can be taken, and its state is gone.
+     *
+     * @param untilMillis no event counts whose time is this or later, and every window closes that ends by then
+     */
+    public static JobHarness runUntil(Supplier<Job> jobs, long untilMillis, Consumer<JobHarness> sends) {
+        JobHarness harness = new JobHarness(Cluster.Past.NONE, jobs, Disruption.NONE, 1);
+        harness.gathering = true;
+        sends.accept(harness);
+        harness.gathering = false;
+        long earliestStartMillis = untilMillis + EndOrder.latenessMillisOf(harness.job);
+        harness.cluster.loop().setWallMillis(Math.max(earliestStartMillis, harness.latestStampMillis) + 1);
+        harness.cluster.runUntil(untilMillis);
+        return harness;
     }
 
     /** The codecs need not be the job's: others can write what a real producer would, or what it should not. */
@@ -215,6 +242,32 @@ public final class JobHarness {
                 .toList();
     }
 
+    /**
+     * Changes a key's value as {@code tidewater mend} does, and so runs the stage's {@linkplain Stage.Builder#afterMend function} for that.
+     *
+     * @param value null to delete it
+     * @throws IllegalArgumentException if the job refuses the change
+     */
+    public <T> void mend(String stage, Object key, ValueSpec<T> spec, @Nullable T value) {
+        mend(
+                stage,
+                key,
+                spec.name(),
+                Optional.empty(),
+                Optional.ofNullable(value).map(spec.codec()::encode));
+    }
+
+    /** The same for one entry of a map. */
+    public <K, V> void mend(String stage, Object key, MapSpec<K, V> spec, K at, @Nullable V value) {
+        byte[] entry = KeySpelling.CANONICAL.applyTo(spec.keyCodec()).encode(at);
+        mend(
+                stage,
+                key,
+                spec.name(),
+                Optional.of(entry),
+                Optional.ofNullable(value).map(spec.valueCodec()::encode));
+    }
+
     /** What the stage's view answers to a read of a key. */
     public Optional<String> view(String stage, Object key) {
         return read(stage, key).map(json -> new String(json, StandardCharsets.UTF_8));
@@ -238,6 +291,7 @@ public final class JobHarness {
 
     void send(String topic, OutputRecords.Entry record, long timestampMillis) {
         byte[] key = record.key();
+        latestStampMillis = Math.max(latestStampMillis, timestampMillis);
         Partitioner partitioner = partitionerOf(topic);
         int partition = key == null || partitioner == Partitioner.NONE
                 ? sent++ % partitions
@@ -252,7 +306,7 @@ public final class JobHarness {
     private void keepOrderOfSending(String topic) {
         boolean isChange =
                 job.broadcastTables().stream().anyMatch(table -> table.topic().equals(topic));
-        if (isChange && hasWaitingEvents) {
+        if (isChange && hasWaitingEvents && cluster.isCreated()) {
             cluster.settle();
         }
         hasWaitingEvents = !isChange;
@@ -288,6 +342,20 @@ public final class JobHarness {
         if (disruption == Disruption.CRASH) {
             cluster.crashAtNextCommit(restartMillis);
         }
+        cluster.settle();
+    }
+
+    private void mend(String stage, Object key, String state, Optional<byte[]> at, Optional<byte[]> value) {
+        if (gathering) {
+            throw new IllegalStateException(
+                    "a key cannot be mended within atOnce(...), since the job does not run there");
+        }
+        Stage<?, ?> keyed = keyedStage(stage);
+        Mending mending = new Mending(cluster, keyed, encodeKey(keyed, key), state, at);
+        if (disruption == Disruption.MOVE) {
+            cluster.move();
+        }
+        mending.make("mend-" + ++mendCount, value);
         cluster.settle();
     }
 

@@ -99,11 +99,11 @@ public final class EveryKindOfState implements JobProvider {
                 .to(ANSWERS);
     }
 
-    private static long timeOf(String event) {
+    static long timeOf(String event) {
         return Long.parseLong(event.substring(0, event.indexOf(',')));
     }
 
-    private static String itemOf(String event) {
+    static String itemOf(String event) {
         return event.substring(event.indexOf(',') + 1);
     }
 

@@ -25,10 +25,12 @@ import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
@@ -46,22 +48,18 @@ class OldSavepointsTest {
     private static final List<String> JOINS = List.of("near", "as-of");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60", "0.3.0"})
     void aRestoredJobAnswersAsTheReleaseThatSavedItWentOnTo(String release) throws IOException, URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
         JobHarness job = new JobHarness(
                 OldSavepointsTest::job, Disruption.NONE, PARTITIONS, (store, log) -> layOut(directory, store, log));
-        Input<String, String> events = job.input("events", Codecs.STRING, Codecs.STRING);
 
-        job.atOnce(() -> EveryKindOfState.events(SAVED_EVENTS, ALL_EVENTS)
-                .forEach(event -> events.send(event.getKey(), event.getValue())));
-        assertThat(answers(job))
-                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(directory.resolve("later-answers.txt")));
+        assertGoesOnAsSaved(job, directory);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60", "0.3.0"})
     void savedTimersFireAndSavedStateExpiresInProcessingTime(String release) throws URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
@@ -78,10 +76,31 @@ class OldSavepointsTest {
         assertThat(job.state("events", "u4", EveryKindOfState.FIRST)).isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = "0.3.0")
+    void theOperatorsThatCameLaterGoOnFromTheirSavedState(String release) throws IOException, URISyntaxException {
+        Path directory = Path.of(getClass()
+                .getResource("/savepoints/" + release + "-later-operators")
+                .toURI());
+        Supplier<Job> jobs = () -> new LaterOperators().job(Parameters.none());
+        JobHarness job = new JobHarness(
+                jobs,
+                Disruption.NONE,
+                PARTITIONS,
+                (store, log) ->
+                        layOut(directory, jobs.get(), store, log, List.of()).map(Origin::allowingRepeats));
+
+        assertGoesOnAsSaved(job, directory);
+        Map<String, String> rows = new HashMap<>();
+        job.take(LaterOperators.ROWS).forEach(row -> rows.put(row.getKey(), row.getKey() + " " + row.getValue()));
+        assertThat(rows.values())
+                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(directory.resolve("last-rows.txt")));
+    }
+
     @Test
     void aJoinIsNotRestoredUntilAnOperatorVouchesForItsSides() throws URISyntaxException {
         Path directory = Path.of(getClass().getResource("/savepoints/0.1.0").toURI());
-        Cluster.Past past = (store, log) -> layOut(directory, store, log, List.of("near"));
+        Cluster.Past past = (store, log) -> layOut(directory, job(), store, log, List.of("near"));
 
         assertThatThrownBy(() -> new JobHarness(OldSavepointsTest::job, Disruption.NONE, PARTITIONS, past))
                 .hasMessageContainingAll("cannot start from savepoint", "--same-fields as-of");
@@ -110,6 +129,15 @@ class OldSavepointsTest {
         return new EveryKindOfState().job(Parameters.none());
     }
 
+    private static void assertGoesOnAsSaved(JobHarness job, Path directory) throws IOException {
+        Input<String, String> events = job.input("events", Codecs.STRING, Codecs.STRING);
+
+        job.atOnce(() -> EveryKindOfState.events(SAVED_EVENTS, ALL_EVENTS)
+                .forEach(event -> events.send(event.getKey(), event.getValue())));
+        assertThat(answers(job))
+                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(directory.resolve("later-answers.txt")));
+    }
+
     private static List<String> answers(JobHarness job) {
         return job.take(ANSWERS).stream()
                 .map(answer -> answer.getKey() + " " + answer.getValue())
@@ -119,13 +147,14 @@ class OldSavepointsTest {
     /** The saved events are in the log too, so a wrong offset would repeat or skip some. */
     private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log) {
         if (directory.endsWith("0.1.0")) {
-            return layOut(directory, store, log, JOINS);
+            return layOut(directory, job(), store, log, JOINS);
         }
         // Later savepoints name their outputs, and their jobs did not stop at them.
-        return layOut(directory, store, log, List.of()).map(Origin::allowingRepeats);
+        return layOut(directory, job(), store, log, List.of()).map(Origin::allowingRepeats);
     }
 
-    private static Optional<Origin> layOut(Path directory, MemoryStore store, MemoryLog log, List<String> vouchedFor) {
+    private static Optional<Origin> layOut(
+            Path directory, Job job, MemoryStore store, MemoryLog log, List<String> vouchedFor) {
         for (Map.Entry<String, String> event : EveryKindOfState.events(0, SAVED_EVENTS)) {
             byte[] key = Codecs.STRING.encode(event.getKey());
             int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, PARTITIONS);
@@ -141,7 +170,7 @@ class OldSavepointsTest {
             }
             SavepointId id = new Catalog(store).list().getFirst().id();
             return Optional.of(
-                    new Origin(id, JobSchema.of(job(), List.of()).withSameFields(vouchedFor), false, Assertions::fail)
+                    new Origin(id, JobSchema.of(job, List.of()).withSameFields(vouchedFor), false, Assertions::fail)
                             .onTheSameInput());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

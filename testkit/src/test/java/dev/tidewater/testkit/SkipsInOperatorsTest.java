@@ -71,6 +71,25 @@ class SkipsInOperatorsTest {
     }
 
     @Test
+    void anOuterJoinGivesUpOnlyTheLoneRecordThatFails() {
+        OperatedJob job = new OperatedJob(pipeline -> pipeline.from(timed("orders", 0))
+                .byKey()
+                .leftIntervalJoin(
+                        "paid",
+                        pipeline.from(timed("payments", 0)).byKey(),
+                        Duration.ZERO,
+                        Duration.ofMillis(5),
+                        (order, _) -> sound(order)));
+        job.send("orders", 10, "a", "bad", "c");
+        job.send("orders", 99, "");
+        job.send("payments", 99, "");
+
+        job.skipWhatBlocks();
+
+        assertThat(job.valuesIn("out")).containsExactly("a", "c");
+    }
+
+    @Test
     void aRecordBeforeTheBadOneCanStillCancelTheSkippedTimer() {
         OperatedJob job = ringing(false);
         job.send("in", 10, "abort", "bad");

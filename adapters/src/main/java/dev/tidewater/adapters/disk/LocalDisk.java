@@ -12,14 +12,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's files, in a directory that no other process uses. Thread-safe. */
 public final class LocalDisk implements Disk, AutoCloseable {
     private static final Duration KEEP_OPEN = Duration.ofMinutes(10);
 
     private final OpenFiles files;
+    private final PageCacheReader pageCache;
     private final FileStore fileSystem;
     private final long budgetBytes;
+    private final PageCacheEvictor evictor = PageCacheEvictor.ofThisMachine();
 
     /** Java cannot ask how much of a sparse file is holes, so this counts the writes. A file that was here before counts whole. */
     private final Map<String, Long> writtenBytes = new ConcurrentHashMap<>();
@@ -37,6 +40,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
         this.fileSystem = Files.getFileStore(Files.createDirectories(directory));
         this.budgetBytes = budgetBytes;
         files = new OpenFiles(directory, KEEP_OPEN, StandardOpenOption.READ, StandardOpenOption.WRITE);
+        pageCache = new PageCacheReader(directory, KEEP_OPEN);
         for (String name : list()) {
             writtenBytes.put(name, lengthOf(name));
         }
@@ -44,7 +48,19 @@ public final class LocalDisk implements Disk, AutoCloseable {
 
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
-        return files.read(name, position, length);
+        byte[] bytes = files.read(name, position, length);
+        pageCache.open(name);
+        return bytes;
+    }
+
+    @Override
+    public void willRead(String name, long position, int length) {
+        pageCache.willRead(name, position, length);
+    }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        return pageCache.read(name, position, length);
     }
 
     @Override
@@ -54,8 +70,14 @@ public final class LocalDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void onCopied(String name, long end) throws IOException {
+        evictor.evictUpTo(files.path(name), end);
+    }
+
+    @Override
     public void delete(String name) throws IOException {
         files.delete(name);
+        pageCache.forget(name);
         writtenBytes.remove(name);
     }
 
@@ -77,6 +99,7 @@ public final class LocalDisk implements Disk, AutoCloseable {
     @Override
     public void close() {
         files.close();
+        pageCache.close();
     }
 
     /** Zero if it has been deleted since it was listed. */

@@ -59,7 +59,7 @@ public final class KafkaDrill {
                 EventLoop loop = new EventLoop("drill-kafka", ended::completeExceptionally);
                 KafkaLog log = KafkaLog.connect(
                         Map.of(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, broker.address()), loop)) {
-            log.allowZstd();
+
             loop.execute(new KafkaDrill(loop, log, isWanted, ended)::beginRound);
             return ended.join();
         }

@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Binding;
 import dev.tidewater.engine.port.BrokerClock;
 import dev.tidewater.engine.port.ClockGap;
@@ -153,11 +154,6 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
-    public void allowZstd() {
-        io.submit(compressors::allowZstd);
-    }
-
-    @Override
     public Optional<String> throttling() {
         return connections.throttling();
     }
@@ -257,8 +253,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     // Keeps a job's input from crossing zones. Off by default, since only the operator knows the brokers' racks, and a
     // follower has each record a little later. Turn it on, with client.rack, where traffic between zones is paid for.
-    // See
-    // journal/decisions/nearby-reads.md.
+    // See journal/decisions/nearby-reads.md.
     /**
      * Lets followers in the {@code client.rack} serve a job's inputs. Tables are left out, since a stage that takes tombstones compares several
      * reads of one replica.
@@ -272,6 +267,18 @@ public final class KafkaLog implements Log, AutoCloseable {
         streams.removeAll(byWhetherTable.getOrDefault(true, List.of()));
         job.broadcastTables().forEach(table -> streams.removeIf(table.topic()::equals));
         io.submit(() -> nearby.allow(streams));
+    }
+
+    /**
+     * With no {@code client.rack}, has a worker's zone stand for it in the shared logs between stages. Each of their records is fetched by up to
+     * 32 workers, and has waited for its batch much longer than a follower takes.
+     */
+    public void readSharedLogsIn(String zone, Topics topics, Job job) {
+        List<String> betweenStages = job.stages().stream()
+                .filter(Stage::isInternal)
+                .map(topics::inputOf)
+                .toList();
+        io.submit(() -> nearby.assumeRack(zone, betweenStages));
     }
 
     /** Has {@link #checkSettings} take this many replicas for enough, because the operator has said so. */
@@ -348,6 +355,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public int firstSequence() {
         return 0;
+    }
+
+    @Override
+    public int batchesPerSecond() {
+        return KAFKA_BATCHES_PER_SECOND;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidewater.adapters.kafka;
 
+import dev.tidewater.engine.keyspace.SharedLogs;
+import dev.tidewater.engine.port.OutputLog;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
@@ -10,10 +12,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 
 /**
  * Which in-sync follower in this client's rack may serve an input whose leader is in another. Bytes that cross zones are most of a cloud bill.
@@ -28,9 +32,10 @@ final class NearbyReplicas {
     /** Each try at a follower that does not answer holds its reads up for seconds. */
     private static final long AFTER_TROUBLE_MILLIS = 60_000;
 
-    private final Optional<String> rack;
+    private Optional<String> rack;
     private final LongSupplier nowMillis;
     private final Set<String> topics = new HashSet<>();
+    private Predicate<MetadataResponseTopic> isWorthIt = _ -> true;
     private final Map<Partition, Leader> followers = new HashMap<>();
     private final Map<Partition, Long> shunnedUntilMillis = new HashMap<>();
 
@@ -43,16 +48,28 @@ final class NearbyReplicas {
         topics.addAll(more);
     }
 
-    void learn(MetadataResponseData metadata) {
+    /** Unless it has a rack, it takes this for one, but only for those of these topics that are wide enough for {@link SharedLogs}. */
+    void assumeRack(String zone, List<String> betweenStages) {
         if (rack.isEmpty()) {
+            rack = Optional.of(zone);
+            isWorthIt = topic -> betweenStages.contains(topic.name())
+                    && !topic.partitions().isEmpty()
+                    && SharedLogs.toFit(topic.partitions().size(), OutputLog.KAFKA_BATCHES_PER_SECOND)
+                            .areShared();
+        }
+    }
+
+    void learn(MetadataResponseData metadata) {
+        String own = rack.orElse(null);
+        if (own == null) {
             return;
         }
         Map<Integer, Endpoint> nearby = metadata.brokers().stream()
-                .filter(broker -> rack.get().equals(broker.rack()))
+                .filter(broker -> own.equals(broker.rack()))
                 .collect(Collectors.toMap(
                         MetadataResponseBroker::nodeId, broker -> new Endpoint(broker.host(), broker.port())));
         metadata.topics().stream()
-                .filter(topic -> topics.contains(topic.name()))
+                .filter(topic -> topics.contains(topic.name()) && isWorthIt.test(topic))
                 .forEach(topic -> {
                     for (MetadataResponsePartition each : topic.partitions()) {
                         Partition partition = new Partition(topic.name(), each.partitionIndex());

@@ -74,8 +74,8 @@ public final class EventLoop implements Loop, Executor, AutoCloseable {
     }
 
     @Override
-    public boolean hasIdleCore() {
-        return processor.hasIdleCore();
+    public long outsideCpuNanos() {
+        return processor.readOutsideNanos();
     }
 
     @Override

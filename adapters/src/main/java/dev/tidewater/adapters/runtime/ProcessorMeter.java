@@ -14,16 +14,6 @@ import java.nio.file.Path;
 final class ProcessorMeter implements AutoCloseable {
     private static final Path SCHEDULER_FIGURES = Path.of("/proc/thread-self/schedstat");
 
-    /** A process's time is counted in steps of 10 ms. */
-    private static final long IDLE_CORE_PERIOD_NANOS = 250_000_000;
-
-    private static final double MIN_IDLE_CORES = 0.4;
-
-    /** A thread that waits longer than this for a core shows that other processes have the ones that seem idle. */
-    private static final double MAX_QUEUED_SHARE = 0.15;
-
-    private record Sample(long nanos, long usedNanos, long queuedNanos) {}
-
     private final PauseMeter pauses = new PauseMeter(System::nanoTime);
     private final StealMeter steal = new StealMeter(Path.of("/proc/stat"), System.nanoTime());
     private final OperatingSystemMXBean system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -32,12 +22,10 @@ final class ProcessorMeter implements AutoCloseable {
     private long queuedNanos;
     private long deniedNanos;
     private long withheldNanos;
+    private long outsideNanos;
 
     /** By this process's other threads. */
     private long usedBesideNanos;
-
-    private Sample lastSample = new Sample(System.nanoTime(), system.getProcessCpuTime(), 0);
-    private boolean hasIdleCore;
 
     ProcessorTime read() {
         long paused = pauses.read().pausedNanos();
@@ -54,17 +42,9 @@ final class ProcessorMeter implements AutoCloseable {
         return new ProcessorTime(deniedNanos, used, withheldNanos);
     }
 
-    boolean hasIdleCore() {
-        long nowNanos = System.nanoTime();
-        double elapsedNanos = (double) (nowNanos - lastSample.nanos());
-        if (hasSchedulerFigures && elapsedNanos >= IDLE_CORE_PERIOD_NANOS) {
-            Sample sample = new Sample(nowNanos, system.getProcessCpuTime(), readQueuedNanos());
-            double usedCores = (sample.usedNanos() - lastSample.usedNanos()) / elapsedNanos;
-            hasIdleCore = Runtime.getRuntime().availableProcessors() - usedCores >= MIN_IDLE_CORES
-                    && sample.queuedNanos() - lastSample.queuedNanos() < MAX_QUEUED_SHARE * elapsedNanos;
-            lastSample = sample;
-        }
-        return hasIdleCore;
+    long readOutsideNanos() {
+        steal.usedNanos().ifPresent(nanos -> outsideNanos = nanos - system.getProcessCpuTime());
+        return outsideNanos;
     }
 
     @Override

@@ -19,25 +19,30 @@ final class RemoteReaders implements Executor, AutoCloseable {
     private final ExecutorService normal;
     private final ExecutorService low;
 
+    /** Starting a thread waits until that has run, and a failover starts hundreds just when the cores are full. The loop must not. */
+    private final ExecutorService starter;
+
     RemoteReaders(int maxThreads, ThreadFactory threads) {
         this.freeNormal = new Semaphore(maxThreads / ONE_IN);
         this.normal = new GrowingPool(maxThreads / ONE_IN, threads);
         this.low = new GrowingPool(maxThreads - maxThreads / ONE_IN, LowPriority.of(threads));
+        this.starter = new GrowingPool(1, threads);
     }
 
     @Override
     public void execute(Runnable read) {
         waiting.add(read);
         if (freeNormal.tryAcquire()) {
-            normal.execute(this::runAll);
+            starter.execute(() -> normal.execute(this::runAll));
         } else {
-            low.execute(this::runOldest);
+            starter.execute(() -> low.execute(this::runOldest));
         }
     }
 
     @Override
     public void close() {
         waiting.clear();
+        starter.shutdownNow();
         normal.shutdownNow();
         low.shutdownNow();
     }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /** Tells how much a hypervisor takes from this machine. Only Linux says, and elsewhere it is nothing. */
@@ -13,6 +14,8 @@ final class StealMeter {
     private static final int NICE = 1;
     private static final int SYSTEM = 2;
     private static final int STEAL = 7;
+
+    private static final long NANOS_PER_TICK = 10_000_000;
 
     private final Path figures;
     private final boolean hasFigures;
@@ -32,13 +35,23 @@ final class StealMeter {
         if (ticks.length <= STEAL) {
             return 0;
         }
-        long used = ticks[USER] + ticks[NICE] + ticks[SYSTEM] - usedTicks;
+        long used = usedTicksIn(ticks) - usedTicks;
         long stolen = ticks[STEAL] - stolenTicks;
         long elapsedNanos = nowNanos - lastNanos;
         usedTicks += used;
         stolenTicks += stolen;
         lastNanos = nowNanos;
         return Math.round(elapsedNanos * Math.clamp((double) stolen / Math.max(1, stolen + used), 0, 1));
+    }
+
+    /** By all of the machine's processes. */
+    OptionalLong usedNanos() {
+        long[] ticks = hasFigures ? read() : new long[0];
+        return ticks.length <= STEAL ? OptionalLong.empty() : OptionalLong.of(usedTicksIn(ticks) * NANOS_PER_TICK);
+    }
+
+    private static long usedTicksIn(long[] ticks) {
+        return ticks[USER] + ticks[NICE] + ticks[SYSTEM];
     }
 
     private long[] read() {

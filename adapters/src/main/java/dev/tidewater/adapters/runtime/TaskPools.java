@@ -34,6 +34,9 @@ public final class TaskPools implements Tasks, AutoCloseable {
     /** Two even on one core, since a merge spends most of its time in a paced upload. */
     private static final int LONG_MERGERS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
+    /** One can wait for the disk while another works. On a small machine more would only stand in the run queue with the engine's thread. */
+    private static final int COPIERS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
     private final Executor loop;
     private final ExecutorService localReads;
     private final RemoteReaders remoteReads;
@@ -41,6 +44,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
     private final ExecutorService recovery;
     private final ExecutorService localWork;
     private final ExecutorService upkeep;
+    private final ExecutorService copies;
     private final ExecutorService checkups;
     private final ExecutorService merges;
     private final ExecutorService longMerges;
@@ -65,6 +69,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         this.recovery = new GrowingPool(16, threads(threadPrefix + "recovery-"));
         this.localWork = new GrowingPool(16, threads(threadPrefix + "local-work-"));
         this.upkeep = new GrowingPool(16, LowPriority.of(threads(threadPrefix + "upkeep-")));
+        this.copies = new GrowingPool(COPIERS, LowPriority.of(threads(threadPrefix + "copy-")));
         this.checkups = new GrowingPool(1, threads(threadPrefix + "checkup-"));
         this.merges = new GrowingPool(1, LowPriority.of(threads(threadPrefix + "merge-")));
         this.longMerges = new GrowingPool(LONG_MERGERS, LowPriority.of(threads(threadPrefix + "long-merge-")));
@@ -151,7 +156,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
         pauses.close();
         remoteReads.close();
         layerReads.close();
-        List.of(localReads, recovery, localWork, upkeep, checkups, merges, longMerges)
+        List.of(localReads, recovery, localWork, upkeep, copies, checkups, merges, longMerges)
                 .forEach(ExecutorService::shutdownNow);
     }
 
@@ -162,6 +167,7 @@ public final class TaskPools implements Tasks, AutoCloseable {
             case RECOVERY -> recovery;
             case LOCAL_WORK -> localWork;
             case UPKEEP -> upkeep;
+            case COPY -> copies;
             case CHECKUP -> checkups;
             case MERGE -> merges;
             case LONG_MERGE -> longMerges;

@@ -45,20 +45,20 @@ final class HedgedReads implements AutoCloseable {
     }
 
     /** The slower request is left to end by itself, since cutting it short would cost its connection. */
-    byte[] read(int length, BooleanSupplier mayHedge, Tasks.Task<byte[]> request) throws IOException {
-        CompletionService<byte[]> answers = new ExecutorCompletionService<>(threads);
+    <T> T read(int length, BooleanSupplier mayHedge, Tasks.Task<T> request) throws IOException {
+        CompletionService<T> answers = new ExecutorCompletionService<>(threads);
         long startNanos = System.nanoTime();
         try {
             var _ = answers.submit(request::run);
-            Future<byte[]> answer = answers.poll(delayNanos(length), TimeUnit.NANOSECONDS);
+            Future<T> answer = answers.poll(delayNanos(length), TimeUnit.NANOSECONDS);
             if (answer == null && mayHedge.getAsBoolean() && takeCredit()) {
                 var _ = answers.submit(request::run);
-                Future<byte[]> first = answers.take();
+                Future<T> first = answers.take();
                 answer = first.state() == Future.State.SUCCESS ? first : null;
             }
-            byte[] bytes = (answer == null ? answers.take() : answer).get();
+            T value = (answer == null ? answers.take() : answer).get();
             learn(System.nanoTime() - startNanos - length * NANOS_PER_BYTE);
-            return bytes;
+            return value;
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("a read was interrupted");

@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.snapshots;
 
 import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Result;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,8 +24,8 @@ final class MirroredStore implements OpenStore {
         void sendTo(OpenStore server) throws IOException;
     }
 
-    private interface Read {
-        byte[] from(OpenStore server) throws IOException;
+    private interface Read<T> {
+        T from(OpenStore server) throws IOException;
     }
 
     private record Failure(OpenStore server, long nanos) {}
@@ -51,6 +52,14 @@ final class MirroredStore implements OpenStore {
     @Override
     public byte[] readInBulk(String name, long position, int length) throws IOException {
         return askEither(name, server -> server.readInBulk(name, position, length));
+    }
+
+    @Override
+    public void download(String name, long position, int length, Disk disk) throws IOException {
+        askEither(name, server -> {
+            server.download(name, position, length, disk);
+            return Result.Done.DONE;
+        });
     }
 
     @Override
@@ -87,14 +96,14 @@ final class MirroredStore implements OpenStore {
         servers.forEach(OpenStore::close);
     }
 
-    private byte[] askEither(String name, Read read) throws IOException {
+    private <T> T askEither(String name, Read<T> read) throws IOException {
         List<OpenStore> order = inOrderFor(name);
         try {
             return read.from(order.getFirst());
         } catch (IOException e) {
-            byte[] bytes = read.from(order.getLast());
+            T answer = read.from(order.getLast());
             noteFailureOf(order.getFirst());
-            return bytes;
+            return answer;
         }
     }
 

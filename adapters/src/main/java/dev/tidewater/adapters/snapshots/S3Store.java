@@ -1,6 +1,7 @@
 package dev.tidewater.adapters.snapshots;
 
 import dev.tidewater.engine.port.Disk;
+import dev.tidewater.engine.port.Result;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +28,7 @@ import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -127,29 +129,58 @@ final class S3Store implements OpenStore {
         return readOnce(name, position, length);
     }
 
+    @Override
+    public void download(String name, long position, int length, Disk disk) throws IOException {
+        Download download = new Download(name, position, length, disk);
+        Body<Long> toDisk = (response, body) -> {
+            // A server that ignored the range would have its bytes written to the wrong place.
+            long given = Objects.requireNonNullElse(response.contentLength(), -1L);
+            if (given == length) {
+                download.takeFrom(body);
+            }
+            return given;
+        };
+        largeReads.read(length, throttling::isOver, () -> {
+            requireLength(name, position, length, get(name, position, length, toDisk));
+            return Result.Done.DONE;
+        });
+    }
+
     private byte[] readOnce(String name, long position, int length) throws IOException {
         if (length == 0) {
             // HTTP cannot ask for an empty range.
             return new byte[0];
         }
-        String range = "bytes=" + position + "-" + (position + length - 1);
-        Optional<byte[]> quick =
-                length <= SMALL_READ_BYTES ? presigned.read(keyPrefix + name, range, length) : Optional.empty();
+        Optional<byte[]> quick = length <= SMALL_READ_BYTES
+                ? presigned.read(keyPrefix + name, rangeOf(position, length), length)
+                : Optional.empty();
         if (quick.isPresent()) {
             return quick.get();
         }
+        byte[] bytes = get(name, position, length, (_, body) -> readUpTo(length, body));
+        requireLength(name, position, length, bytes.length);
+        return bytes;
+    }
+
+    private <T> T get(String name, long position, int length, Body<T> body) throws IOException {
         GetObjectRequest request = GetObjectRequest.builder()
                 .bucket(bucket)
                 .key(keyPrefix + name)
-                .range(range)
+                .range(rangeOf(position, length))
                 .overrideConfiguration(within(reads, length))
                 .build();
-        byte[] bytes = call(reads, "read", name, () -> readAgainIfCut(request, length));
-        if (bytes.length != length) {
-            throw new EOFException("%s gave %d bytes from position %d, not %d"
-                    .formatted(describe(name), bytes.length, position, length));
+        return call(reads, "read", name, () -> readAgainIfCut(request, body));
+    }
+
+    private static String rangeOf(long position, int length) {
+        return "bytes=" + position + "-" + (position + length - 1);
+    }
+
+    private void requireLength(String name, long position, int length, long given) throws EOFException {
+        if (given != length) {
+            throw new EOFException(
+                    "%s gave %d bytes from position %d, not %d".formatted(describe(name), given, position, length));
         }
-        return bytes;
     }
 
     @Override
@@ -321,12 +352,12 @@ final class S3Store implements OpenStore {
     }
 
     /** The SDK tries again after most failures, but not once it has handed over the body. An export makes a great many reads. */
-    private byte[] readAgainIfCut(GetObjectRequest request, int length) {
+    private <T> T readAgainIfCut(GetObjectRequest request, Body<T> reader) {
         for (int attempt = 1; ; attempt++) {
             try {
-                return s3.getObject(request, (_, body) -> {
+                return s3.getObject(request, (response, body) -> {
                     try {
-                        return readUpTo(length, body);
+                        return reader.read(response, body);
                     } catch (IOException e) {
                         throw new CutShortException(e);
                     }
@@ -339,6 +370,10 @@ final class S3Store implements OpenStore {
                 }
             }
         }
+    }
+
+    private interface Body<T> {
+        T read(GetObjectResponse response, InputStream body) throws IOException;
     }
 
     private static final class CutShortException extends IOException {

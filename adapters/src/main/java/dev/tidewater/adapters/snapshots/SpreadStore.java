@@ -46,6 +46,11 @@ final class SpreadStore implements OpenStore {
     }
 
     @Override
+    public void download(String name, long position, int length, Disk disk) throws IOException {
+        holder(name).download(name, position, length, disk);
+    }
+
+    @Override
     public void delete(String name) throws IOException {
         holder(name).delete(name);
     }

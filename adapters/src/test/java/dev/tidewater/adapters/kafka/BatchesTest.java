@@ -79,11 +79,8 @@ class BatchesTest {
 
     @ParameterizedTest
     @CsvSource({"client.id, any, ZSTD", "compression.type, zstd, ZSTD", "compression.type, lz4, LZ4"})
-    void zstdIsUsedOnceAllowedUnlessTheConfigAsksForLz4(String name, String value, CompressionType expected) {
+    void zstdIsUsedUnlessTheConfigAsksForLz4(String name, String value, CompressionType expected) {
         try (Compressors compressors = new Compressors(Map.of(name, value))) {
-            assertThat(compressors.current().type()).isEqualTo(CompressionType.LZ4);
-
-            compressors.allowZstd();
 
             assertThat(compressors.current().type()).isEqualTo(expected);
         }

@@ -86,7 +86,7 @@ class NativeCompressionTest {
                     .result()
                     .map(Records::count));
             try (Compressors compressors = new Compressors(Map.of())) {
-                compressors.allowZstd();
+
                 MemoryRecords written = Batches.ofOne(new byte[5000], compressors.current(), 1);
                 System.out.println(
                         "writes " + written.batches().iterator().next().compressionType());

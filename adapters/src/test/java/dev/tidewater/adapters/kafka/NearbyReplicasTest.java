@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class NearbyReplicasTest {
@@ -26,7 +28,8 @@ class NearbyReplicasTest {
     private static final Records SOME = FetchedRecords.none(9, 9);
 
     private long nowMillis;
-    private final NearbyReplicas nearby = new NearbyReplicas(Optional.of("zone-2"), () -> nowMillis);
+    private int partitions = 1;
+    private NearbyReplicas nearby = new NearbyReplicas(Optional.of("zone-2"), () -> nowMillis);
 
     @Test
     void onlyAFollowerThatIsInSyncUnderTheSameDistantLeaderIsChosen() {
@@ -40,6 +43,25 @@ class NearbyReplicasTest {
         assertThat(nearby.insteadOf(LEADER)).isEmpty();
         learn(2, 1, 2, 3);
         assertThat(nearby.insteadOf(LEADER)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"events, 65, true", "events, 64, false", "other, 65, false"})
+    void aZoneStandsForTheRackOnlyInAWideTopicBetweenStages(String betweenStages, int count, boolean isNearby) {
+        nearby = new NearbyReplicas(Optional.empty(), () -> nowMillis);
+        nearby.assumeRack("zone-2", List.of(betweenStages));
+        partitions = count;
+        learn(1, 1, 2, 3);
+
+        assertThat(nearby.insteadOf(LEADER).isPresent()).isEqualTo(isNearby);
+    }
+
+    @Test
+    void aRackGoesBeforeAZone() {
+        nearby.assumeRack("zone-3", List.of());
+        learn(1, 1, 2, 3);
+
+        assertThat(nearby.insteadOf(LEADER).orElseThrow().broker().host()).isEqualTo("b2");
     }
 
     static Stream<Result<Records>> answersThatOnlyALeaderMayGive() {
@@ -83,7 +105,7 @@ class NearbyReplicasTest {
                 .add(new MetadataResponseTopic()
                         .setName(EVENTS.topic())
                         .setTopicId(ID)
-                        .setPartitions(List.of(partition)));
+                        .setPartitions(Collections.nCopies(partitions, partition)));
         nearby.allow(List.of(EVENTS.topic()));
         nearby.learn(metadata);
     }

@@ -2,6 +2,7 @@ package dev.tidewater.adapters.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Log.Compression;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
@@ -160,6 +161,29 @@ class ShortExpiryIT {
                     .atMost(PATIENCE)
                     .until(() -> ShortExpiryIT.<Long>eventually(then -> told.findStampLimit(topic, then)) == 15_000);
         }
+    }
+
+    @Test
+    void aTrimIsDeniedWithoutTheRightToDeleteAndWorksOnceThatIsGiven() throws Exception {
+        Partition partition = new Partition(kafka.createTopic(1), 0);
+        long end = ShortExpiryIT.<Long>eventually(then -> log.append(partition, new byte[1], then)) + 1;
+        deny(AclOperation.DELETE, ResourceType.TOPIC, partition.topic());
+
+        Awaitility.await()
+                .atMost(PATIENCE)
+                .until(() -> kafka.<Result.Done>call(then -> log.trim(partition, end, then))
+                                instanceof Result.Failed<Result.Done> failed
+                        && failed.fault() == Result.Fault.DENIED);
+        assertThat(startOf(partition)).isZero();
+
+        allowEverything();
+        ShortExpiryIT.<Result.Done>eventually(then -> log.trim(partition, end, then));
+        assertThat(startOf(partition)).isEqualTo(end);
+    }
+
+    private long startOf(Partition partition) {
+        return ShortExpiryIT.<Log.Extent>eventually(then -> log.extent(partition, then))
+                .start();
     }
 
     private static void publishLongAgo() {

@@ -189,6 +189,14 @@ class S3StoreTest extends OpenStoreContract {
     }
 
     @Test
+    void aDownloadFromAServerThatIgnoresTheRangeWritesNothing() throws IOException {
+        withStub(exchange -> answer(exchange, 200, "the whole object"), opened -> {
+            assertThatIOException().isThrownBy(() -> opened.download("object", 4, 5, disk));
+            assertThat(disk.list()).isEmpty();
+        });
+    }
+
+    @Test
     void aServerThatChecksSignaturesTakesAPresignedReadOfAnyRange() throws IOException {
         disk.write("a", 0, new byte[] {1, 2, 3}, 3);
         store.upload("a", disk, 3);

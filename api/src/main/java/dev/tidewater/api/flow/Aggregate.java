@@ -50,7 +50,7 @@ public final class Aggregate<V, A> {
     /**
      * Says how two aggregates become one, the earlier given first. Sessions need this. With it a sliding window writes one
      * cell for each record, and without it one for each window that the record is in. Behind a {@link Flow#keyBy}, senders then
-     * add up several records of a tumbling or sliding window in advance. So adding records to an empty aggregate and merging that must give
+     * add up several records of a window in advance. So adding records to an empty aggregate and merging that must give
      * the same as adding them directly.
      */
     public Aggregate<V, A> merging(BinaryOperator<A> function) {

@@ -2,7 +2,6 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
-import dev.tidewater.api.flow.UpdatingWindows.Addition;
 import dev.tidewater.api.flow.UpdatingWindows.Cell;
 import java.util.Optional;
 

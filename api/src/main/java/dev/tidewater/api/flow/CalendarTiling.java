@@ -23,6 +23,11 @@ record CalendarTiling(ChronoUnit unit, ZoneId zone) implements Tiling {
     }
 
     @Override
+    public boolean isTumbling() {
+        return true;
+    }
+
+    @Override
     public long startOf(long window) {
         return LocalDate.ofEpochDay(window).atStartOfDay(zone).toInstant().toEpochMilli();
     }

@@ -15,6 +15,7 @@ import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.ErasableTimers;
 import dev.tidewater.api.spi.ForwardingContext;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.api.spi.StoredFormats;
@@ -75,6 +76,11 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     @Override
     public boolean takesLateRecords() {
         return operator.takesLateRecords() || !operator.needs().contains(Needs.EVENT_TIME);
+    }
+
+    @Override
+    public Map<String, MendRule<?>> mendRules() {
+        return operator.mendRules();
     }
 
     @Override
@@ -165,7 +171,7 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
     }
 
     @Override
-    public boolean acceptSome(K key, Either<V, Boolean> either, TimeOrder.Budget budget, Context context) {
+    public boolean acceptSome(K key, Either<V, Boolean> either, Budget budget, Context context) {
         if (either instanceof Either.Left<V, Boolean>) {
             passOn(key, either, context);
             return true;
@@ -208,6 +214,8 @@ final class Erasable<K, V> implements TimeOrder.Arranging<K, Either<V, Boolean>>
             // A window may have held records before an upgrade put it behind the erasure.
             context.state(StoredFormats.HELD).clear();
         }
+        // The audit records of mends have the key's values too.
+        context.state(MendRule.RECORDS).clear();
         outputs.forEach(output -> deleteFrom(output, key, context));
         if (latenessMillis > 0) {
             context.state(erasedAt).set(context.timestampMillis());

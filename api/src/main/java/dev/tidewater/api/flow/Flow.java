@@ -7,6 +7,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.OutputRecord;
 import dev.tidewater.api.Stage;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -35,6 +36,12 @@ public final class Flow<K, V> {
 
     StagePlan<K, ?> stage() {
         return place.stage();
+    }
+
+    /** See {@link Stage#tableState}. */
+    Flow<K, V> keepingTables() {
+        stage().keepTables();
+        return this;
     }
 
     public Flow<K, V> filter(Predicate<? super V> keep) {
@@ -106,8 +113,21 @@ public final class Flow<K, V> {
     public <N> KeyedFlow<N, V> keyBy(Function<? super V, ? extends N> newKey, Codec<N> keyCodec, Codec<V> codec) {
         Function<Sink<N, V>, Sink<K, V>> step =
                 sink -> (key, value, context) -> sink.accept(newKey.apply(value), value, context);
-        Feed<N, V> feed =
-                new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), late, false, place.arrival());
+        return rekeyed(step, late, keyCodec, codec);
+    }
+
+    /** Makes any number of records of each, with keys of their own. */
+    <N, R> KeyedFlow<N, R> flatKeyBy(
+            BiFunction<K, V, List<Map.Entry<N, R>>> records, Codec<N> keyCodec, Codec<R> codec) {
+        Function<Sink<N, R>, Sink<K, V>> step = sink -> (key, value, context) ->
+                records.apply(key, value).forEach(record -> sink.accept(record.getKey(), record.getValue(), context));
+        return rekeyed(step, late.changingValues(), keyCodec, codec);
+    }
+
+    private <N, R> KeyedFlow<N, R> rekeyed(
+            Function<Sink<N, R>, Sink<K, V>> step, LateRecords<R> nextLate, Codec<N> keyCodec, Codec<R> codec) {
+        Feed<N, R> feed =
+                new Feed<>(place.stage(), sink -> branches.add(step.apply(sink)), nextLate, false, place.arrival());
         return new KeyedFlow<>(new Route<>(place.pipeline(), List.of(feed), null, keyCodec, codec), false);
     }
 

@@ -43,6 +43,11 @@ record Grid(long size, long slide, long offset) implements Tiling {
     }
 
     @Override
+    public boolean isTumbling() {
+        return size == slide;
+    }
+
+    @Override
     public long startOf(long window) {
         return window;
     }

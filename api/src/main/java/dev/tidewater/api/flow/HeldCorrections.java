@@ -2,10 +2,10 @@ package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.ArrivalTotals.Total;
-import dev.tidewater.api.flow.UpdatingWindows.Addition;
 import dev.tidewater.api.flow.UpdatingWindows.Cell;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
@@ -131,6 +131,10 @@ final class HeldCorrections<V, A> {
                     .forEach(entry ->
                             takeEarly(entry.getKey(), entry.getValue(), context).ifPresent(adder));
         }
+    }
+
+    boolean holdsAny(KeyState state) {
+        return state.state(cells).scan(null, Long.MIN_VALUE / 2).iterator().hasNext();
     }
 
     boolean owns(Timer timer) {

@@ -4,7 +4,6 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Scan;
-import dev.tidewater.api.flow.UpdatingWindows.Addition;
 import dev.tidewater.api.flow.UpdatingWindows.Cell;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredFormats;

@@ -8,7 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins records that a {@link TimeOrder} gives it. A pair is made when its later record comes, so it has that record's
@@ -26,23 +29,35 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Arranging<K, Either<A,
         }
     }
 
+    /** What a pair gives, and what a record without a partner gives, if its side is an outer one. */
+    record Results<A, B, R>(
+            BiFunction<A, B, R> ofPair,
+            @Nullable Function<A, R> ofLeft,
+            @Nullable Function<B, R> ofRight) {}
+
     private final Bounds bounds;
     private final RecentRecords<A> lefts;
     private final RecentRecords<B> rights;
+    private final UnmatchedRecords<A, R> unmatchedLefts;
+    private final UnmatchedRecords<B, R> unmatchedRights;
     private final BiFunction<A, B, R> joiner;
     private final Sink<K, R> next;
 
-    IntervalJoin(Name name, Bounds bounds, Codec<A> left, Codec<B> right, BiFunction<A, B, R> joiner, Sink<K, R> next) {
+    IntervalJoin(Name name, Bounds bounds, Codec<A> left, Codec<B> right, Results<A, B, R> results, Sink<K, R> next) {
         this.bounds = bounds;
         this.lefts = new RecentRecords<>(name, "left", left, bounds.upper(), bounds.upper() >= 0);
         this.rights = new RecentRecords<>(name, "right", right, -bounds.lower(), bounds.lower() < 0);
-        this.joiner = joiner;
+        this.unmatchedLefts = new UnmatchedRecords<>(name, "left", left, bounds.upper(), results.ofLeft());
+        this.unmatchedRights = new UnmatchedRecords<>(name, "right", right, -bounds.lower(), results.ofRight());
+        this.joiner = results.ofPair();
         this.next = next;
     }
 
     @Override
     public List<StateSpec> states() {
-        return Stream.concat(lefts.states(), rights.states()).toList();
+        return Stream.of(lefts.states(), rights.states(), unmatchedLefts.states(), unmatchedRights.states())
+                .flatMap(Function.identity())
+                .toList();
     }
 
     @Override
@@ -62,21 +77,29 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Arranging<K, Either<A,
     }
 
     @Override
-    public boolean acceptSome(K key, Either<A, B> value, TimeOrder.Budget budget, Context context) {
+    public boolean acceptSome(K key, Either<A, B> value, Budget budget, Context context) {
         long now = context.timestampMillis();
         return value.fold(
-                left -> lefts.pairAndKeep(
-                        left,
-                        rights.between(now + bounds.lower(), now + bounds.upper()),
-                        right -> next.accept(key, joiner.apply(left, right), context),
-                        budget,
-                        context),
-                right -> rights.pairAndKeep(
-                        right,
-                        lefts.between(now - bounds.upper(), now - bounds.lower()),
-                        left -> next.accept(key, joiner.apply(left, right), context),
-                        budget,
-                        context));
+                left -> {
+                    RecentRecords.Stretch<B> partners = rights.between(now + bounds.lower(), now + bounds.upper());
+                    Consumer<B> pair = right -> next.accept(key, joiner.apply(left, right), context);
+                    boolean isDone = lefts.pairAndKeep(left, partners, pair, budget, context);
+                    if (isDone) {
+                        unmatchedLefts.keepIfAlone(left, partners, context);
+                        unmatchedRights.forget(partners, context);
+                    }
+                    return isDone;
+                },
+                right -> {
+                    RecentRecords.Stretch<A> partners = lefts.between(now - bounds.upper(), now - bounds.lower());
+                    Consumer<A> pair = left -> next.accept(key, joiner.apply(left, right), context);
+                    boolean isDone = rights.pairAndKeep(right, partners, pair, budget, context);
+                    if (isDone) {
+                        unmatchedRights.keepIfAlone(right, partners, context);
+                        unmatchedLefts.forget(partners, context);
+                    }
+                    return isDone;
+                });
     }
 
     @Override
@@ -89,5 +112,13 @@ final class IntervalJoin<K, A, B, R> implements TimeOrder.Arranging<K, Either<A,
     public void onTimer(K key, Timer timer, Context context) {
         lefts.onTimer(timer, context);
         rights.onTimer(timer, context);
+        unmatchedLefts.onTimer(key, timer, next, context);
+        unmatchedRights.onTimer(key, timer, next, context);
+    }
+
+    @Override
+    public void carryOnWithout(Timer skipped, Context context) {
+        unmatchedLefts.giveUp(skipped, context);
+        unmatchedRights.giveUp(skipped, context);
     }
 }

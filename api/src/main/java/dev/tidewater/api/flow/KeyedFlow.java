@@ -3,6 +3,7 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Ttl;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,76 @@ public final class KeyedFlow<K, V> {
 
     /** Adds each record to its key's aggregate, which is the value state of this name, and passes that on. */
     public <A> Flow<K, A> aggregate(String name, Aggregate<? super V, A> aggregate) {
-        return attach(name, aggregate.codec(), (named, next) -> new RunningAggregate<>(named, aggregate, next));
+        return attach(name, aggregate.codec(), (named, next) -> new RunningAggregate<>(named, aggregate, false, next));
+    }
+
+    // Spreads a hot key's work over its senders. Off by default, since a running aggregate then no longer gives a
+    // result for each record. Turn it on behind a keyBy if only the latest total matters. The gain is in
+    // journal/decisions/everyday-operators.md.
+    /** Lets the senders add up a key's records before they go to a running aggregate, as they do for windows. */
+    public CombinedFlow<K, V> combined() {
+        if (inTimeOrder || isErased()) {
+            throw new IllegalArgumentException(
+                    "combined() cannot go with inTimeOrder() or erasedBy(...), which must see each record");
+        }
+        return new CombinedFlow<>(this);
+    }
+
+    /**
+     * Passes on a key's first record, and drops its others until that one is older than {@code memory}. A record that is dropped does not
+     * prolong that time.
+     *
+     * @param memory in event time the results are the same in a backlog. In processing time a stop counts too
+     */
+    public Flow<K, V> deduplicate(String name, Ttl memory) {
+        return deduplicate(name, named -> Deduplication.byKey(named, memory));
+    }
+
+    /** The same for each id among a key's records. A record whose id is null is a bad record. */
+    public <I> Flow<K, V> deduplicate(String name, Function<? super V, ? extends I> id, Codec<I> idCodec, Ttl memory) {
+        return deduplicate(name, named -> Deduplication.byId(named, id, idCodec, memory));
+    }
+
+    private Flow<K, V> deduplicate(String name, Function<Name, Deduplication.Memory<V>> memoryOf) {
+        Deduplication.Memory<V> memory = memoryOf.apply(new Name(name));
+        return this.<V>attach(name, route.valueCodec(), (named, next) -> new Deduplication<>(memory, next))
+                .inStage(memory.declaration()::accept);
+    }
+
+    /**
+     * Keeps the latest record of each id among a key's records, and passes on the {@code n} with the highest scores whenever those change.
+     * A record retracts the one before it with its id, so scores may fall. Equal scores are in the order of their ids' bytes.
+     * To delete rows too, use {@link Table#topN}.
+     */
+    public <I> Flow<K, List<V>> topN(
+            String name,
+            int n,
+            Function<? super V, ? extends I> id,
+            Codec<I> idCodec,
+            ToLongFunction<? super V> score) {
+        return rank(name, new TopN.Rule<>(n, id, idCodec, Optional::of, valueCodec(), score), null);
+    }
+
+    /**
+     * The same for keys that end, such as days. A key's ranking is deleted when a window with that end would be.
+     *
+     * @param endMillis gives an event time that is after all the records of a key
+     */
+    public <I> Flow<K, List<V>> topN(
+            String name,
+            int n,
+            Function<? super V, ? extends I> id,
+            Codec<I> idCodec,
+            ToLongFunction<? super V> score,
+            ToLongFunction<? super K> endMillis) {
+        return rank(
+                name,
+                new TopN.Rule<>(n, id, idCodec, Optional::of, valueCodec(), score),
+                new TopN.End<>(endMillis, allowedLatenessMillis()));
+    }
+
+    <I, T> Flow<K, List<T>> rank(String name, TopN.Rule<V, I, T> rule, TopN.@Nullable End<K> end) {
+        return attach(name, Packing.list(rule.rowCodec()), (named, next) -> new TopN<>(named, rule, end, next));
     }
 
     public WindowedFlow<K, V> window(Windows windows) {
@@ -115,7 +186,7 @@ public final class KeyedFlow<K, V> {
                 new KeyedFlow<>(changes, inTimeOrder),
                 new KeyedFlow<>(changes.withLate(), inTimeOrder),
                 timing,
-                () -> route.feeds().forEach(feed -> feed.stage().needWholeBacklog()));
+                history -> route.feeds().forEach(feed -> feed.stage().needWholeBacklog()));
     }
 
     /**
@@ -125,6 +196,7 @@ public final class KeyedFlow<K, V> {
      * @param joiner is given an empty row if the table has none for the key, so that no record is lost unseen
      */
     public <T, R> Flow<K, R> join(String name, Table<K, T> table, BiFunction<V, Optional<T>, R> joiner) {
+        table.requireHistory(name);
         KeyedFlow<K, Optional<T>> changes = table.allChanges();
         KeyedFlow<K, Either<V, Optional<T>>> both = connect(changes);
         if (both.inTimeOrder) {
@@ -182,6 +254,38 @@ public final class KeyedFlow<K, V> {
      */
     public <W, R> Flow<K, R> intervalJoin(
             String name, KeyedFlow<K, W> other, Duration lower, Duration upper, BiFunction<V, W, R> joiner) {
+        return intervalJoin(name, other, lower, upper, new IntervalJoin.Results<>(joiner, null, null));
+    }
+
+    /**
+     * As {@link #intervalJoin}, and a record of this flow that finds no partner gives one result with an empty one. That result comes when
+     * the watermark reaches the end of the record's interval, and has that time, or the record's own if that is later.
+     */
+    public <W, R> Flow<K, R> leftIntervalJoin(
+            String name, KeyedFlow<K, W> other, Duration lower, Duration upper, BiFunction<V, Optional<W>, R> joiner) {
+        IntervalJoin.Results<V, W, R> results = new IntervalJoin.Results<>(
+                (left, right) -> joiner.apply(left, Optional.of(right)),
+                left -> joiner.apply(left, Optional.empty()),
+                null);
+        return intervalJoin(name, other, lower, upper, results);
+    }
+
+    /** As {@link #leftIntervalJoin}, for the records of both flows. This is a full outer join. */
+    public <W, R> Flow<K, R> outerIntervalJoin(
+            String name,
+            KeyedFlow<K, W> other,
+            Duration lower,
+            Duration upper,
+            BiFunction<Optional<V>, Optional<W>, R> joiner) {
+        IntervalJoin.Results<V, W, R> results = new IntervalJoin.Results<>(
+                (left, right) -> joiner.apply(Optional.of(left), Optional.of(right)),
+                left -> joiner.apply(Optional.of(left), Optional.empty()),
+                right -> joiner.apply(Optional.empty(), Optional.of(right)));
+        return intervalJoin(name, other, lower, upper, results);
+    }
+
+    private <W, R> Flow<K, R> intervalJoin(
+            String name, KeyedFlow<K, W> other, Duration lower, Duration upper, IntervalJoin.Results<V, W, R> results) {
         IntervalJoin.Bounds bounds = IntervalJoin.Bounds.of(lower, upper);
         return connect(other)
                 .inTimeOrder()
@@ -189,7 +293,16 @@ public final class KeyedFlow<K, V> {
                         name,
                         null,
                         (named, next) ->
-                                new IntervalJoin<>(named, bounds, valueCodec(), other.valueCodec(), joiner, next));
+                                new IntervalJoin<>(named, bounds, valueCodec(), other.valueCodec(), results, next));
+    }
+
+    /** For an operator that keeps the rows of tables, and takes their changes as they come. */
+    Route<K, V> inArrivalOrder(String user) {
+        if (inTimeOrder) {
+            throw new IllegalArgumentException(user + " takes a table's changes as they arrive, so it would ignore"
+                    + " inTimeOrder(); put reduce(name, (earlier, later) -> later).byKey() between that and asTable()");
+        }
+        return route;
     }
 
     KeyedFlow<K, V> withLate() {
@@ -242,7 +355,7 @@ public final class KeyedFlow<K, V> {
     }
 
     /** Has a new job load a table before it reads the sources of these records. */
-    private TableLookup.Sides startAfter(Route<K, ?> table) {
+    TableLookup.Sides startAfter(Route<?, ?> table) {
         List<String> waiting = new ArrayList<>();
         for (Feed<K, V> stream : route.feeds()) {
             table.feeds().forEach(rows -> stream.stage().startAfter(rows.stage(), waiting));
@@ -277,6 +390,7 @@ public final class KeyedFlow<K, V> {
         if (inTimeOrder && allowedLatenessMillis() > 0) {
             throw Route.refusingLateRecords(name.text());
         }
+        cause.table().requireHistory(name.text());
         cause.table().needVersions(name.text());
         Route<K, Either<V, Boolean>> both =
                 route.union(deletionsOf(cause.table().allChanges()));

@@ -1,8 +1,10 @@
 package dev.tidewater.api.flow;
 
+import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.EngineTimers;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What a job's author called an operator. All that the operator stores is named after it. */
 record Name(String text) {
@@ -27,6 +29,13 @@ record Name(String text) {
 
     String tag(String part) {
         return TAG_START + text + "." + part;
+    }
+
+    <I> I requireId(@Nullable I id) {
+        if (id == null) {
+            throw new BadRecordException("it has no id for operator " + text);
+        }
+        return id;
     }
 
     @Override

@@ -4,8 +4,10 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.SkippedTimer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -16,6 +18,8 @@ interface Operator<K, V> extends Sink<K, V> {
         STATE,
         /** Timers of its own in event time, and records that are on time. */
         EVENT_TIME,
+        /** Timers of its own, which ask nothing of its records. */
+        OWN_TIMERS,
         /** It runs a job's own function, whose state and timers do not carry the operator's name. */
         WHOLE_CONTEXT,
         /** That function has timers of its own. */
@@ -39,8 +43,13 @@ interface Operator<K, V> extends Sink<K, V> {
     /** Is told the names of all the states that operators keep in its stage, and what else that stage has. */
     default void standBeside(Set<String> operatorsStates, Stage<?, ?> stage) {}
 
-    /** Its state, if partial aggregates can be merged into that. */
-    default Optional<Panes<V, ?>> panes() {
+    /** By their names, those of its states that {@code tidewater mend} may change. */
+    default Map<String, MendRule<?>> mendRules() {
+        return Map.of();
+    }
+
+    /** Is present if partial aggregates can be merged into its state. */
+    default Optional<Partials<K, V, ?>> partials() {
         return Optional.empty();
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.api.Codec;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Codecs made from a job's own, for what operators store and send. Their bytes outlive upgrades and must not change. */
@@ -21,9 +22,19 @@ final class Packing {
         return new OptionalCodec<>(codec);
     }
 
+    /** The codec that {@link #optional} was given. */
+    static <T> Codec<T> contentOf(Codec<Optional<T>> optional) {
+        return ((OptionalCodec<T>) optional).codec();
+    }
+
     /** Each element behind its length. */
     static <T> Codec<List<T>> list(Codec<T> codec) {
         return new ListCodec<>(codec);
+    }
+
+    /** The first behind its length, and then the second. */
+    static <A, B> Codec<Map.Entry<A, B>> pair(Codec<A> first, Codec<B> second) {
+        return new PairCodec<>(first, second);
     }
 
     /** Whether these are the bytes of an {@link Either.Right}. */
@@ -95,6 +106,71 @@ final class Packing {
             return tagOf(bytes, offset, length)
                     ? Optional.of(codec.decode(bytes, offset + 1, length - 1))
                     : Optional.empty();
+        }
+    }
+
+    /** An export shows a record's fields. It would show another entry's text, which need not be the same twice. */
+    private record Pair<A, B>(A key, B value) implements Map.Entry<A, B> {
+        @Override
+        public A getKey() {
+            return key;
+        }
+
+        @Override
+        public B getValue() {
+            return value;
+        }
+
+        @Override
+        public B setValue(B other) {
+            throw new UnsupportedOperationException("a ranked row cannot be changed");
+        }
+
+        @Override
+        public boolean equals(Object other) {
+            return Map.entry(key, value).equals(other);
+        }
+
+        @Override
+        public int hashCode() {
+            return Map.entry(key, value).hashCode();
+        }
+
+        @Override
+        public String toString() {
+            return key + "=" + value;
+        }
+    }
+
+    private record PairCodec<A, B>(Codec<A> first, Codec<B> second) implements Wrapper<Map.Entry<A, B>> {
+        @Override
+        public String layout() {
+            return "pair/1";
+        }
+
+        @Override
+        public List<Codec<?>> parts() {
+            return List.of(first, second);
+        }
+
+        @Override
+        public byte[] encode(Map.Entry<A, B> pair) {
+            byte[] head = first.encode(pair.getKey());
+            byte[] tail = second.encode(pair.getValue());
+            return ByteBuffer.allocate(Integer.BYTES + head.length + tail.length)
+                    .putInt(head.length)
+                    .put(head)
+                    .put(tail)
+                    .array();
+        }
+
+        @Override
+        public Map.Entry<A, B> decode(byte[] bytes, int offset, int length) {
+            int size = ByteBuffer.wrap(bytes, offset, length).getInt();
+            int tailStart = Integer.BYTES + size;
+            return new Pair<>(
+                    first.decode(bytes, offset + Integer.BYTES, size),
+                    second.decode(bytes, offset + tailStart, length - tailStart));
         }
     }
 

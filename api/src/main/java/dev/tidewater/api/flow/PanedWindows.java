@@ -10,18 +10,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 
 /**
- * Sliding windows from panes: a record changes one pane, and a window merges its panes when it ends. A new pane sets the
+ * Sliding windows from panes: a record changes one pane, and a window {@linkplain MergedPanes merges} its panes when it ends. A new pane sets the
  * timer of its first window only. Each window that ends sets the next one's, while they have a pane in common.
  */
 final class PanedWindows<K, V, A> implements Operator<K, V> {
     private final MapSpec<Long, A> byStart;
     private final String tag;
     private final Grid grid;
-    private final Panes<V, A> cells;
-    private final BinaryOperator<A> merge;
+    private final Panes<K, V, A> cells;
+    private final Aggregate<? super V, A> aggregate;
     private final Sink<K, Windowed<K, A>> next;
 
     PanedWindows(Name name, Grid grid, Aggregate<? super V, A> aggregate, Sink<K, Windowed<K, A>> next) {
@@ -29,7 +28,7 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
         this.tag = name.tag("");
         this.grid = grid;
         this.cells = new Panes<>(name, byStart, grid, aggregate);
-        this.merge = aggregate.merge().orElseThrow();
+        this.aggregate = aggregate;
         this.next = next;
     }
 
@@ -45,12 +44,12 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
 
     @Override
     public void accept(K key, V value, Context context) {
-        cells.accept(value, context);
+        cells.accept(key, value, context);
     }
 
     @Override
-    public Optional<Panes<V, ?>> panes() {
-        return Optional.of(cells);
+    public Optional<Partials<K, V, ?>> partials() {
+        return Optional.of(cells.partials());
     }
 
     @Override
@@ -63,18 +62,19 @@ final class PanedWindows<K, V, A> implements Operator<K, V> {
             return;
         }
         long nextStart = start + grid.slide();
-        A result = null;
-        boolean shared = false;
-        for (Map.Entry<Long, A> pane : panes.entries(start, end)) {
-            result = result == null ? pane.getValue() : merge.apply(result, pane.getValue());
-            if (pane.getKey() < nextStart) {
-                panes.remove(pane.getKey());
-            } else {
-                shared = true;
+        List<Map.Entry<Long, A>> some =
+                panes.scan(start, end).limit(MergedPanes.FEW + 1).stream().toList();
+        boolean areAll = some.size() <= MergedPanes.FEW;
+        A result = areAll
+                ? MergedPanes.mergeAll(some, aggregate.merge().orElseThrow())
+                : new MergedPanes<>(panes, aggregate, grid, start, context).result();
+        boolean haveAllThatGo = areAll || some.get(MergedPanes.FEW).getKey() >= nextStart;
+        for (Map.Entry<Long, A> pane : haveAllThatGo ? some : panes.scan(start, end)) {
+            if (pane.getKey() >= nextStart) {
+                awaitWindow(nextStart, context);
+                break;
             }
-        }
-        if (shared) {
-            awaitWindow(nextStart, context);
+            panes.remove(pane.getKey());
         }
         if (result != null) {
             next.accept(key, new Windowed<>(key, start, end, result), context);

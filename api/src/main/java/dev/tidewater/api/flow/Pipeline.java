@@ -72,7 +72,7 @@ public final class Pipeline {
                 start(stage, stage.input()).map(rowOf).byKey(codec),
                 start(stage, all).map(rowOf).byKey(codec).withLate(),
                 new Table.Timing<>(timeField, true, false),
-                stage::needEveryRecord);
+                stage::need);
     }
 
     /**

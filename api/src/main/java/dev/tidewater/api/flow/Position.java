@@ -1,6 +1,7 @@
 package dev.tidewater.api.flow;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.MapState;
 import java.nio.ByteBuffer;
 
 /** Where a {@link TimeOrder} holds a record: at its time, and then by its arrival. */
@@ -26,5 +27,14 @@ record Position(long millis, long number) {
 
     static Position firstOf(long millis) {
         return new Position(millis, 0);
+    }
+
+    /** The place behind those that a map has at a time. */
+    static Position nextIn(MapState<Position, ?> records, long millis) {
+        return records.scan(firstOf(millis), firstOf(millis + 1))
+                .descending()
+                .first()
+                .map(last -> new Position(millis, last.getKey().number() + 1))
+                .orElse(firstOf(millis));
     }
 }

@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
 /** One side of an interval join: records that come in time order and are kept for a while. One timer deletes many. */
 final class RecentRecords<V> {
     /** A side's records between two times, of which both are included. */
-    record Stretch<V>(RecentRecords<V> side, long fromMillis, long toMillis) {}
+    record Stretch<V>(RecentRecords<V> side, long fromMillis, long toMillis) {
+        boolean isEmpty(Context context) {
+            return side.visit(this, null, context, (place, record) -> false);
+        }
+    }
 
     private static final int SWEEPS_PER_STAY = 4;
 
@@ -60,7 +64,7 @@ final class RecentRecords<V> {
     }
 
     /** Pairs a record of the call's instant, and then keeps it. Returns false if it must be called again for more partners. */
-    <W> boolean pairAndKeep(V value, Stretch<W> partners, Consumer<W> pair, TimeOrder.Budget budget, Context context) {
+    <W> boolean pairAndKeep(V value, Stretch<W> partners, Consumer<W> pair, Budget budget, Context context) {
         long now = context.timestampMillis();
         MapState<Long, Position> places = context.state(progress);
         Position start = budget.resumes ? places.get(now) : null;
@@ -128,13 +132,7 @@ final class RecentRecords<V> {
     private void keep(V value, Context context) {
         long now = context.timestampMillis();
         if (context.state(firsts).get(now) != null) {
-            long number = context.state(others)
-                    .scan(Position.firstOf(now), Position.firstOf(now + 1))
-                    .descending()
-                    .first()
-                    .map(last -> last.getKey().number() + 1)
-                    .orElse(0L);
-            context.state(others).put(new Position(now, number), value);
+            context.state(others).put(Position.nextIn(context.state(others), now), value);
             return;
         }
         context.state(firsts).put(now, List.of(value));

@@ -63,6 +63,11 @@ record Route<K, V>(
                         + " through with allowingLateness(...). Of the operators in event time, only joinAsOf and windows withUpdates() can");
     }
 
+    /** For an operator that must have a stage of its own. */
+    Route<K, V> apart() {
+        return new Route<>(pipeline, feeds, null, keyCodec, valueCodec);
+    }
+
     Route<K, V> withLate() {
         return new Route<>(pipeline, feeds.stream().map(Feed::withLate).toList(), home, keyCodec, valueCodec);
     }
@@ -82,7 +87,7 @@ record Route<K, V>(
     }
 
     /** Whether all of a key's records, of both routes, come from that same key of one stage. */
-    boolean sharesKeyOrderWith(Route<K, ?> other) {
+    boolean sharesKeyOrderWith(Route<?, ?> other) {
         StagePlan<?, ?> stage = feeds.get(0).stage();
         return stage.settings().partitioner() != Partitioner.NONE
                 && Stream.concat(feeds.stream(), other.feeds.stream())
@@ -125,7 +130,7 @@ record Route<K, V>(
         if (home != null) {
             feeds.forEach(feed -> feed.attach().accept(LateCall.checkedBy(stage.entering(entry, depth()))));
         } else {
-            operator.panes().ifPresent(stage::combineWith);
+            operator.partials().ifPresent(stage::combineWith);
         }
         return stage;
     }

@@ -6,7 +6,9 @@ import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.MendRule;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -17,7 +19,7 @@ final class SeparateWindows<K, V, A> implements Operator<K, V> {
     private final Grid grid;
     private final Aggregate<? super V, A> aggregate;
     private final Sink<K, Windowed<K, A>> next;
-    private final Optional<Panes<V, ?>> panes;
+    private final Optional<Partials<K, V, ?>> partials;
 
     SeparateWindows(Name name, Grid grid, Aggregate<? super V, A> aggregate, Sink<K, Windowed<K, A>> next) {
         this.byStart = new MapSpec<>(name.state("windows-" + grid.label()), Codecs.LONG, aggregate.codec());
@@ -25,15 +27,20 @@ final class SeparateWindows<K, V, A> implements Operator<K, V> {
         this.grid = grid;
         this.aggregate = aggregate;
         this.next = next;
-        this.panes = grid.size() == grid.slide()
-                ? Optional.of(new Panes<>(name, byStart, grid, aggregate))
+        this.partials = grid.size() == grid.slide()
+                ? Optional.of(new Panes<K, V, A>(name, byStart, grid, aggregate).partials())
                 : Optional.empty();
     }
 
     /** A tumbling window is one pane. */
     @Override
-    public Optional<Panes<V, ?>> panes() {
-        return panes;
+    public Optional<Partials<K, V, ?>> partials() {
+        return partials;
+    }
+
+    @Override
+    public Map<String, MendRule<?>> mendRules() {
+        return Map.of(byStart.name(), MendRule.asGiven());
     }
 
     @Override

@@ -13,11 +13,14 @@ import dev.tidewater.api.TimerFunction;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.api.spi.KeyUse;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.TableLookup;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -103,8 +106,12 @@ final class StagePlan<K, V> {
         boolean isStream = !operators.isEmpty()
                 || settings().outputs().stream().anyMatch(output -> !output.isInternal())
                 || stages.stream().anyMatch(reader -> reader.senders.contains(this) && !reader.onlyRows.contains(this));
-        if (leadsToTable && isStream && senders.isEmpty() && !settings().readsTable()) {
-            builder.beingStreamAndTable();
+        if (leadsToTable && isStream && senders.isEmpty() && !isTable) {
+            if (settings().readsTable()) {
+                builder.showingChanges();
+            } else {
+                builder.beingStreamAndTable();
+            }
         }
         if (makesTable) {
             builder.readingTable();
@@ -127,8 +134,16 @@ final class StagePlan<K, V> {
         return depth < turnsDepth;
     }
 
-    void needEveryRecord() {
+    /** Says that the operator for which this stage was made keeps the tables of all its senders. */
+    void keepTables() {
+        builder.keepingTablesIn(operators.get(0).operator().states().get(0).name());
+    }
+
+    void need(Table.History history) {
         needsEveryRecord = true;
+        if (history == Table.History.CHANGES) {
+            builder.showingChanges();
+        }
     }
 
     void needWholeBacklog() {
@@ -251,11 +266,17 @@ final class StagePlan<K, V> {
         if (hasChain && operatorsStates.add(Chain.REACHED.name())) {
             builder.keeping(Chain.REACHED);
         }
+        Map<String, MendRule<?>> mendRules = new HashMap<>();
+        operatorsStates.forEach(state -> mendRules.put(state, MendRule.never()));
+        operators.forEach(placed -> mendRules.putAll(placed.operator().mendRules()));
+        builder.mendingBy(mendRules);
         operators.forEach(placed -> placed.operator().standBeside(Set.copyOf(operatorsStates), settings()));
         Optional<Placed<K>> timed = first(Operator.Needs.EVENT_TIME);
         timed.map(Placed::name).ifPresent(this::requireEventTime);
         timed.map(Placed::name).ifPresent(this::requireNoTimerIsDropped);
-        if (timed.isPresent() || first(Operator.Needs.WHOLE_CONTEXT).isPresent()) {
+        if (timed.isPresent()
+                || first(Operator.Needs.OWN_TIMERS).isPresent()
+                || first(Operator.Needs.WHOLE_CONTEXT).isPresent()) {
             builder.onTimer(new TimerFunction<>() {
                 @Override
                 public void onTimer(K key, Timer timer, Context context) {

@@ -7,6 +7,9 @@ interface Tiling {
     /** The numbers of the windows that hold a time. */
     LongStream windowsOf(long millis);
 
+    /** Whether a time is in just one window. */
+    boolean isTumbling();
+
     long startOf(long window);
 
     long endOf(long window);

@@ -9,6 +9,7 @@ import dev.tidewater.api.Scan;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.SkippedTimer;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -60,40 +61,12 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         }
     }
 
-    /** What one call may still handle, which is far less than it may write and emit. The first item always fits. */
-    static final class Budget {
-        /** Whether an earlier call may have left a record half done. */
-        final boolean resumes;
-
-        private final Context context;
-        private int items;
-        private long bytes;
-
-        Budget(boolean resumes, Context context) {
-            this.resumes = resumes;
-            this.context = context;
-        }
-
-        /** A small record can have a large result, or rewrite a large value. */
-        boolean hasMadeEnough() {
-            return context.bytesSoFar() > MAX_BYTES_PER_CALL;
-        }
-
-        boolean take(long itemBytes) {
-            bytes += itemBytes;
-            return ++items == 1 || (items <= MAX_ITEMS_PER_CALL && bytes <= MAX_BYTES_PER_CALL && !hasMadeEnough());
-        }
-    }
-
     private interface Taker<V> {
         /** Returns how many of the sorted records it is done with. See {@link Budget#resumes}. */
         int take(List<Map.Entry<byte[], V>> records, boolean resumes);
     }
 
     private record Portion<P, V>(List<Map.Entry<P, V>> entries, boolean isLast) {}
-
-    private static final int MAX_ITEMS_PER_CALL = 512;
-    private static final int MAX_BYTES_PER_CALL = 256 << 10;
 
     /** A record is written under its rank, so a whole large one would take a call over what it may write. */
     private static final int MAX_RANK_BYTES = 1 << 20;
@@ -120,6 +93,11 @@ final class TimeOrder<K, V> implements Operator<K, V> {
         this.operator = operator;
         needs.add(Needs.EVENT_TIME);
         needs.addAll(operator.needs());
+    }
+
+    @Override
+    public Map<String, MendRule<?>> mendRules() {
+        return operator.mendRules();
     }
 
     @Override
@@ -150,8 +128,8 @@ final class TimeOrder<K, V> implements Operator<K, V> {
     }
 
     @Override
-    public Optional<Panes<V, ?>> panes() {
-        return operator.panes().map(Panes::uncombined);
+    public Optional<Partials<K, V, ?>> partials() {
+        return operator.partials().map(Partials::uncombined);
     }
 
     @Override

@@ -19,11 +19,16 @@ public final class UpdatingWindowedFlow<K, V> {
         this.earlyMillis = earlyMillis;
     }
 
+    // Shows an open window at once. Off by default, since every record then costs a result, and senders cannot combine
+    // them. Turn it on if keys are quiet and readers need each change. See journal/decisions/switches-that-are-off.md.
     /** Gives an early result after each record of an open window. */
     public UpdatingWindowedFlow<K, V> earlyOnEachRecord() {
         return new UpdatingWindowedFlow<>(flow, tiling, UpdatingWindows.AT_ONCE);
     }
 
+    // Shows an open window before it closes. Off by default, since it costs a timer and a result for each interval with
+    // a change. Turn it on if readers cannot wait for a long window to end. See
+    // journal/decisions/switches-that-are-off.md.
     /** Gives an early result this long, in processing time, after the first record that an open window has not yet reported. */
     public UpdatingWindowedFlow<K, V> earlyEvery(Duration interval) {
         return new UpdatingWindowedFlow<>(

@@ -3,15 +3,18 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.KeyState;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.StoredFormats;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only its timer closes a window, even if its first record is late: a timer that is due when it is set fires before the key's next
  * record. So a record is a correction exactly if the window's cell says that it has closed.
  */
-final class UpdatingWindows<K, V, A> implements Operator<K, V> {
+final class UpdatingWindows<K, V, A> implements Operator<K, V>, Partials.Target<K, A> {
     static final long NEVER = -1;
     static final long AT_ONCE = 0;
 
@@ -60,14 +63,11 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         }
     }
 
-    interface Addition<A> {
-        A to(@Nullable A soFar);
-    }
-
     private interface Reporter<A> {
         void report(long window, Cell<A> cell, WindowUpdate.Kind kind);
     }
 
+    private final Name name;
     private final MapSpec<Long, Cell<A>> byNumber;
     private final String tagStart;
     private final Tiling tiling;
@@ -90,6 +90,7 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         // With a longer lateness, a record could meet a window that has been deleted, and would correct it to less.
         String state = name.state("updates-" + tiling.label() + "-late-" + latenessMillis);
         this.byNumber = new MapSpec<>(state, Codecs.LONG, new CellCodec<>(aggregate.codec()));
+        this.name = name;
         this.tagStart = name.tag("u");
         this.tiling = tiling;
         this.earlyMillis = earlyMillis;
@@ -98,6 +99,11 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
         this.held = new HeldCorrections<>(byNumber, tagStart + HELD, aggregate, rule, recordCodec);
         this.aggregate = aggregate;
         this.next = next;
+    }
+
+    @Override
+    public Map<String, MendRule<?>> mendRules() {
+        return Map.of(byNumber.name(), (MendRule<Cell<A>>) this::mended);
     }
 
     @Override
@@ -118,6 +124,25 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
     @Override
     public void accept(K key, V value, Context context) {
         tiling.windowsOf(context.timestampMillis()).forEach(window -> addOrHold(key, window, value, context));
+    }
+
+    /** Only records that are on time are combined, and they give no result unless each is to give one. */
+    @Override
+    public Optional<Partials<K, V, ?>> partials() {
+        boolean isEnabled = aggregate.merge().isPresent() && earlyMillis != AT_ONCE;
+        return tiling.isTumbling()
+                ? Optional.of(new Partials<>(name, byNumber.name(), aggregate, this::windowOf, this, isEnabled))
+                : Optional.empty();
+    }
+
+    @Override
+    public void admit(Context context) {
+        Route.requireOnTime(name, context.timestampMillis(), latenessMillis, context);
+    }
+
+    @Override
+    public void add(K key, Addition<A> addition, Context context) {
+        addAtOnce(key, windowOf(context.timestampMillis()), addition, context);
     }
 
     @Override
@@ -193,7 +218,14 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
             }
             addOvertaken(key, window, mark, OptionalLong.empty(), context);
         }
-        Addition<A> addition = soFar -> aggregate.add(soFar, value);
+        addAtOnce(key, window, soFar -> aggregate.add(soFar, value), context);
+    }
+
+    private long windowOf(long millis) {
+        return tiling.windowsOf(millis).findFirst().orElseThrow();
+    }
+
+    private void addAtOnce(K key, long window, Addition<A> addition, Context context) {
         if (latenessMillis > 0) {
             held.onPassed(window, addition, context);
         }
@@ -222,6 +254,15 @@ final class UpdatingWindows<K, V, A> implements Operator<K, V> {
                 .put(
                         correction.window(),
                         changed(before, correction.addition()).withoutResult(WindowUpdate.Kind.CORRECTION));
+    }
+
+    /** Only the value is taken. The window's next result shows it, and follows the last in its revision and its previous value. */
+    private Cell<A> mended(Cell<A> before, Cell<A> given, KeyState state) {
+        if (held.holdsAny(state)) {
+            throw new IllegalArgumentException("late records of this key are waiting for their turns, and what they"
+                    + " will make of its windows rests on the present values; try again soon, with another id");
+        }
+        return changed(before, soFar -> given.value());
     }
 
     private Cell<A> changed(@Nullable Cell<A> before, Addition<A> addition) {

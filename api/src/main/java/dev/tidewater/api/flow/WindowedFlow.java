@@ -16,6 +16,8 @@ public final class WindowedFlow<K, V> {
         this.windows = windows;
     }
 
+    // Lets a result come early or be corrected. Off by default, since readers must then replace earlier results. Turn
+    // it on with allowingLateness, or for early results. See journal/decisions/switches-that-are-off.md.
     /** Lets a window give early results, and corrections for late records. Sessions cannot, since a record can join two of them. */
     public UpdatingWindowedFlow<K, V> withUpdates() {
         if (windows instanceof Windows.Session) {

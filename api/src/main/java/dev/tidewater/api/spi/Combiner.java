@@ -26,4 +26,17 @@ public interface Combiner<V, A> {
 
     /** Takes the place of the stage's function, for bytes that this or another version of the job has {@linkplain #encode encoded}. */
     void merge(byte[] partial, Context context);
+
+    /** The same, for a stage that may pass a result on. The engine calls this one. */
+    default void merge(Object key, byte[] partial, Context context) {
+        merge(partial, context);
+    }
+
+    /**
+     * Whether a record may give a result before its window closes. What such a record brings beside its time and its value then matters, so it
+     * is combined only if it brings nothing.
+     */
+    default boolean passesResultsOn() {
+        return false;
+    }
 }

@@ -42,9 +42,22 @@ public final class Expiry {
         void sweep();
     }
 
-    private record Rule(StateSpec declared, Ttl ttl, String tag, BiFunction<KeyState, Lease, Handle> open) {
+    private record Rule(
+            StateSpec declared,
+            Ttl ttl,
+            String tag,
+            BiFunction<KeyState, Lease, Handle> open,
+            boolean isReadableWhileLate) {
         Class<?> kind() {
             return declared.getClass();
+        }
+
+        StoredExpiry asStored(long latenessMillis) {
+            return new StoredExpiry(declared, ttl.domain(), isReadableWhileLate ? keptMillis(latenessMillis) : 0);
+        }
+
+        private long keptMillis(long latenessMillis) {
+            return ttl.domain() == Timer.Domain.EVENT_TIME ? latenessMillis : 0;
         }
 
         Lease leaseOf(KeyState stored, @Nullable Context context, boolean byTimeOfDay, long latenessMillis) {
@@ -54,7 +67,7 @@ public final class Expiry {
                     context,
                     stored instanceof StateAt at ? at.millisIn(ttl.domain()) : Long.MIN_VALUE,
                     byTimeOfDay,
-                    ttl.domain() == Timer.Domain.EVENT_TIME ? latenessMillis : 0,
+                    keptMillis(latenessMillis),
                     false);
         }
     }
@@ -110,6 +123,12 @@ public final class Expiry {
         add(spec, ttl, (state, lease) -> new ExpiringList<>(queue.open(state, lease), new ListWalks()));
     }
 
+    /** Has reads by name, scans and mends find what has expired in this state for as long as a late event can see it. */
+    public void keepReadableWhileLate(String name) {
+        rules.computeIfPresent(
+                name, (unused, rule) -> new Rule(rule.declared(), rule.ttl(), rule.tag(), rule.open(), true));
+    }
+
     /** The states as they are really stored, so that an upgrade which adds or removes a time to live is refused. */
     public List<StateSpec> asStored(List<StateSpec> declared) {
         return Stream.concat(declared.stream().filter(spec -> !rules.containsKey(spec.name())), storage.stream())
@@ -122,8 +141,7 @@ public final class Expiry {
 
     Map<String, StoredExpiry> stored() {
         Map<String, StoredExpiry> stored = new HashMap<>();
-        rules.forEach((name, rule) ->
-                stored.put(name, new StoredExpiry(rule.declared(), rule.ttl().domain())));
+        rules.forEach((name, rule) -> stored.put(name, rule.asStored(latenessMillis)));
         return stored;
     }
 
@@ -165,7 +183,7 @@ public final class Expiry {
 
     private void add(StateSpec declared, Ttl ttl, BiFunction<KeyState, Lease, Handle> open) {
         String name = declared.name();
-        if (rules.putIfAbsent(name, new Rule(declared, ttl, TAG_START + name, open)) != null) {
+        if (rules.putIfAbsent(name, new Rule(declared, ttl, TAG_START + name, open, false)) != null) {
             throw new IllegalArgumentException("state '" + name + "' is given a time to live twice");
         }
     }

@@ -11,13 +11,15 @@ import dev.tidewater.api.ValueSpec;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For tools, not for jobs: lays out a state that has a {@link Ttl} as a job would have, with its stamps, its queue and its timer.
  *
  * @param declared as its author gave it
+ * @param readableMillis for how long after its end reads and mends still find a cell
  */
-public record StoredExpiry(StateSpec declared, Timer.Domain domain) {
+public record StoredExpiry(StateSpec declared, Timer.Domain domain, long readableMillis) {
     private static final Codec<Stamped<byte[]>> STAMPED = Stamped.codec(Codecs.BYTES);
     private static final byte[] WHOLE = {};
 
@@ -26,6 +28,15 @@ public record StoredExpiry(StateSpec declared, Timer.Domain domain) {
         void put(String state, byte[] subKey, byte[] value);
 
         void setTimer(Timer timer);
+    }
+
+    public StoredExpiry(StateSpec declared, Timer.Domain domain) {
+        this(declared, domain, 0);
+    }
+
+    /** A read or a mend at this time finds the cells that end after the result. */
+    public long hidesThrough(long millis) {
+        return Math.max(millis, Long.MIN_VALUE + readableMillis) - readableMillis;
     }
 
     /** A stage's states that expire, by their authors' names for them. */
@@ -84,6 +95,15 @@ public record StoredExpiry(StateSpec declared, Timer.Domain domain) {
             out.put(ends.name(), WHOLE, ends.codec().encode(new DueQueue.Ends(first, end)));
         }
         out.setTimer(new Timer(domain, firstExpiresMillis, Expiry.TAG_START + declared.name()));
+    }
+
+    /** The cell that replaces a living one and expires when that would have. It is null if the cell is to be deleted. */
+    public byte @Nullable [] inPlaceOf(Stamped<byte[]> living, byte @Nullable [] value) {
+        if (value != null) {
+            return STAMPED.encode(new Stamped<>(living.endMillis(), living.ticket(), value));
+        }
+        // A value's cell stays for as long as its timer does.
+        return declared instanceof ValueSpec<?> ? STAMPED.encode(new Stamped<>(Long.MIN_VALUE, null)) : null;
     }
 
     /** Whether a timer is one that deletes expired state. */

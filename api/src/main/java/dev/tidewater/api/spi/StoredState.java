@@ -43,6 +43,30 @@ public final class StoredState {
         return found;
     }
 
+    /**
+     * Where a state that is to be mended is stored.
+     *
+     * @throws IllegalArgumentException unless it is a declared value, or a declared map of which an entry is named
+     */
+    public static StateSpec mendable(Stage<?, ?> stage, String name, boolean namesAnEntry) {
+        StateSpec stored = of(stage).get(name);
+        if (stored == null) {
+            throw new IllegalArgumentException("stage " + stage.name() + " declares no state '" + name
+                    + "', and only declared state can be mended; it has "
+                    + of(stage).keySet());
+        }
+        StoredExpiry expiry = StoredExpiry.of(stage).get(name);
+        if ((expiry == null ? stored : expiry.declared()) instanceof ListSpec<?>) {
+            throw new IllegalArgumentException(
+                    "the state '" + name + "' is a list; only a value, or an entry of a map, can be mended");
+        }
+        if (stored instanceof MapSpec<?, ?> != namesAnEntry) {
+            throw new IllegalArgumentException("the state '" + name + "' is "
+                    + (namesAnEntry ? "one value, so it has no entries" : "a map, so say at which entry"));
+        }
+        return stored;
+    }
+
     /** A key's state as the stage's own {@link View} would be shown it. */
     public static KeyState asDeclared(Stage<?, ?> stage, KeyState stored) {
         Map<String, StateSpec> places = of(stage);

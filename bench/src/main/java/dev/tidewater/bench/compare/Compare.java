@@ -66,7 +66,7 @@ public final class Compare implements Callable<Integer> {
     boolean fsync;
 
     // Saves repeating the runs of an interrupted comparison. Off by default, since kept runs may be of another build.
-    // Turn it on when nothing has changed since. No gain was measured. No journal entry is about it.
+    // Turn it on when nothing has changed since. No gain was measured. See journal/decisions/switches-that-are-off.md.
     @Option(names = "--resume", description = "Keep the runs that --out already has, good or bad, and make the rest.")
     boolean resume;
 

@@ -190,10 +190,14 @@ final class Tidewater implements Engine, Operations {
     public void terminateWorker() throws InterruptedException {
         Worker victim = chooseVictim();
         processOf(victim).destroy();
+        awaitExit(victim);
+        discard(victim);
+    }
+
+    private void awaitExit(Worker victim) throws InterruptedException {
         while (Processes.running(processOf(victim))) {
             Thread.sleep(20);
         }
-        discard(victim);
     }
 
     @Override

@@ -17,6 +17,8 @@ final class SlowHttpProxy implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(SlowHttpProxy.class);
     private static final long MAX_DELAY_MILLIS = 80;
+    private static final long MIN_AILING_MILLIS = 1_000;
+    private static final long MAX_AILING_MILLIS = 2_000;
     private static final long NANOS_PER_BYTE = 11;
     private static final int BUFFER_BYTES = 128 << 10;
     private static final int BACKLOG = 1024;
@@ -30,6 +32,7 @@ final class SlowHttpProxy implements AutoCloseable {
 
     private final ServerSocket listener;
     private final int serverPort;
+    private volatile boolean isAiling;
 
     SlowHttpProxy(int port, int serverPort) throws IOException {
         this.listener = new ServerSocket(port, BACKLOG, LOOPBACK);
@@ -39,6 +42,10 @@ final class SlowHttpProxy implements AutoCloseable {
 
     int port() {
         return listener.getLocalPort();
+    }
+
+    void setAiling(boolean ailing) {
+        isAiling = ailing;
     }
 
     @Override
@@ -59,7 +66,7 @@ final class SlowHttpProxy implements AutoCloseable {
         }
     }
 
-    private static void copy(Socket from, Socket to) {
+    private void copy(Socket from, Socket to) {
         byte[] buffer = new byte[BUFFER_BYTES];
         long dueNanos = System.nanoTime();
         try (from;
@@ -67,7 +74,7 @@ final class SlowHttpProxy implements AutoCloseable {
             to.setTcpNoDelay(true);
             for (int length; (length = from.getInputStream().read(buffer)) >= 0; ) {
                 if (startsRequest(buffer, length)) {
-                    Thread.sleep(ThreadLocalRandom.current().nextLong(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS));
+                    Thread.sleep(nextDelayMillis());
                 }
                 dueNanos = Math.max(dueNanos, System.nanoTime() - SLACK_NANOS) + length * NANOS_PER_BYTE;
                 TimeUnit.NANOSECONDS.sleep(dueNanos - System.nanoTime());
@@ -76,6 +83,12 @@ final class SlowHttpProxy implements AutoCloseable {
         } catch (IOException | InterruptedException e) {
             LOG.debug("A connection has ended", e);
         }
+    }
+
+    private long nextDelayMillis() {
+        return isAiling
+                ? ThreadLocalRandom.current().nextLong(MIN_AILING_MILLIS, MAX_AILING_MILLIS)
+                : ThreadLocalRandom.current().nextLong(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
     }
 
     private static boolean startsRequest(byte[] buffer, int length) {

@@ -45,6 +45,11 @@ public final class SlowS3 implements AutoCloseable {
         return "s3://" + BUCKET + "?endpoint=http://127.0.0.1:" + front.port();
     }
 
+    /** While it is ailing, each request takes 1 to 2 s. */
+    public void setAiling(boolean ailing) {
+        front.setAiling(ailing);
+    }
+
     @Override
     public void close() {
         try {

@@ -2,7 +2,6 @@ package dev.tidewater.bench.report;
 
 import static dev.tidewater.bench.report.Words.format;
 
-import dev.tidewater.bench.report.Samples.Column;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,7 @@ import java.util.stream.Collectors;
 
 /** How busy each kind of machine was in each stretch, which shows what set a limit. */
 public final class Machines {
-    private static final String ROW = "  %-11s %5s %9s %7s %11s %6s %13s %13s %11s %13s %11s %9s %9s";
+    private static final String ROW = "  %-11s %5s %9s %8s %7s %11s %6s %13s %13s %11s %13s %11s %9s %9s";
 
     private static final long PERIOD_SECONDS = 30;
 
@@ -28,7 +27,8 @@ public final class Machines {
                 "",
                 "count",
                 "cpu %",
-                "wait %",
+                "stolen %",
+                "disk %",
                 "own cores",
                 "in all",
                 "MB/s in",
@@ -68,29 +68,30 @@ public final class Machines {
     private static Map<String, List<Samples>> byRole(List<Samples> machines, Period period) {
         return machines.stream()
                 .map(machine -> machine.during(period.fromSecond(), period.untilSecond()))
-                .filter(machine -> machine.mean(Column.PROCESS_PERCENT) > 0)
+                .filter(machine -> machine.mean("process") > 0)
                 .collect(Collectors.groupingBy(Samples::role, TreeMap::new, Collectors.toList()));
     }
 
     private static String row(String role, List<Samples> group) {
         double ownCores = group.stream()
-                .mapToDouble(machine -> machine.mean(Column.PROCESS_PERCENT) / 100)
+                .mapToDouble(machine -> machine.mean("process") / 100)
                 .sum();
         return format(
                 ROW,
                 role,
                 group.size(),
-                pair(group, "%.0f", machine -> machine.mean(Column.BUSY_PERCENT)),
-                pair(group, "%.0f", machine -> machine.mean(Column.WAIT_PERCENT)),
-                pair(group, "%.2f", machine -> machine.mean(Column.PROCESS_PERCENT) / 100),
+                pair(group, "%.0f", machine -> machine.mean("busy")),
+                pair(group, "%.0f", machine -> machine.mean("stolen")),
+                pair(group, "%.0f", machine -> machine.mean("disk_wait")),
+                pair(group, "%.2f", machine -> machine.mean("process") / 100),
                 format("%.1f", ownCores),
-                pair(group, "%.1f", machine -> machine.mean(Column.RECEIVED_KB) / 1000),
-                pair(group, "%.1f", machine -> machine.mean(Column.SENT_KB) / 1000),
-                pair(group, "%.0f", machine -> machine.mean(Column.WRITTEN_KB) / 1000),
-                pair(group, "%.0f", machine -> machine.mean(Column.SENT_PACKETS)),
-                pair(group, "%.0f", machine -> machine.mean(Column.CONNECTIONS)),
-                format("%.1f GB", leastGigabytes(group, Column.DISK_FREE_MB)),
-                format("%.1f GB", leastGigabytes(group, Column.MEMORY_FREE_MB)));
+                pair(group, "%.1f", machine -> machine.mean("received_kb") / 1000),
+                pair(group, "%.1f", machine -> machine.mean("sent_kb") / 1000),
+                pair(group, "%.0f", machine -> machine.mean("written_kb") / 1000),
+                pair(group, "%.0f", machine -> machine.mean("sent_packets")),
+                pair(group, "%.0f", machine -> machine.mean("connections")),
+                format("%.1f GB", leastGigabytes(group, "disk_free_mb")),
+                format("%.1f GB", leastGigabytes(group, "memory_free_mb")));
     }
 
     private static String pair(List<Samples> group, String number, ToDoubleFunction<Samples> figure) {
@@ -98,9 +99,10 @@ public final class Machines {
         return format(number + "/" + number, sorted[sorted.length / 2], sorted[sorted.length - 1]);
     }
 
-    private static double leastGigabytes(List<Samples> group, Column column) {
+    private static double leastGigabytes(List<Samples> group, String column) {
         return group.stream()
-                        .mapToDouble(machine -> machine.least(column))
+                        .mapToDouble(
+                                machine -> machine.series().values(column).min().orElse(0))
                         .min()
                         .orElse(0)
                 / 1000;

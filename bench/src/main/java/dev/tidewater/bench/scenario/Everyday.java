@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 @Command(name = "everyday", description = "One machine, every day: grow and shrink under load.")
 class Everyday extends Scenario {
     // Measures more rescales on one load of the history. Off by default, since each makes the run longer. Turn it on
-    // when the history is large. No gain was measured. No journal entry is about it.
+    // when the history is large. No gain was measured. See journal/decisions/switches-that-are-off.md.
     @Option(
             names = "--again",
             paramLabel = "PEAK",

@@ -9,13 +9,13 @@ import picocli.CommandLine.Option;
 @Command(name = "failover", description = "At peak, a worker is killed without warning and its disk deleted.")
 final class Failover extends Scenario {
     // Measures a failover that must wait for failure-timeout. Off by default, since a process that dies closes its
-    // connections. Turn it on to see what the loss of a machine costs. No gain was measured. No journal entry is
-    // about it.
+    // connections. Turn it on to see what the loss of a machine costs. No gain was measured. See
+    // journal/decisions/switches-that-are-off.md.
     @Option(names = "--silent", description = "Freeze it with SIGSTOP instead, so that no connection closes.")
     boolean silent;
 
     // Measures the loss of a source in a move. Off by default, since it mixes the costs of a rescale and a failover.
-    // Turn it on after a change to either. No gain was measured. No journal entry is about it.
+    // Turn it on after a change to either. No gain was measured. See journal/decisions/switches-that-are-off.md.
     @Option(names = "--mid-move", description = "Take it while it is a source of the move from --workers to --peak.")
     boolean midMove;
 

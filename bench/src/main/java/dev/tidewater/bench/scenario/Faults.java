@@ -20,8 +20,8 @@ import picocli.CommandLine.Option;
         })
 final class Faults extends Scenario {
     // Reports the partitions that a fault strikes apart from the rest. Off by default, since the benchmark does not
-    // know whom you strike. Turn it on when you strike workers yourself. No gain was measured. No journal entry is
-    // about it.
+    // know whom you strike. Turn it on when you strike workers yourself. No gain was measured. See
+    // journal/decisions/switches-that-are-off.md.
     @Option(
             names = "--victims",
             paramLabel = "FAULT=WORKER,...",

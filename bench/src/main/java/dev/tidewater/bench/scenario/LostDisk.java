@@ -21,11 +21,13 @@ final class LostDisk extends Scenario {
     enum Moment {
         CALM,
         QUARTER,
-        BILLS
+        BILLS,
+        SLOW_STORE
     }
 
     private static final Duration BILLING = Duration.ofSeconds(20);
     private static final Duration BILLING_BEFORE = Duration.ofSeconds(5);
+    private static final Duration SLOW_STORE_BEFORE = Duration.ofSeconds(3);
 
     @Option(
             names = "--kills",
@@ -67,6 +69,8 @@ final class LostDisk extends Scenario {
         options.peak = options.workers;
         super.validate();
         Options.require(victims > 0 && victims <= options.workers, "--victims must be from 1 to --workers");
+        Options.require(
+                options.handicaps.slowS3 || !kills.contains(Moment.SLOW_STORE), "--kills slow_store needs --slow-s3");
     }
 
     /** Five workers outlive the last kill, and the job can be as large as before. */
@@ -98,6 +102,9 @@ final class LostDisk extends Scenario {
             int bills = Math.toIntExact(billsPerSecond * BILLING.toSeconds());
             run.load().give(new Cue.Sweep(bills, true, run.nextMicros(), BILLING.toMillis()));
             run.watch("a billing run", Kind.WARM_UP, BILLING_BEFORE);
+        } else if (moment == Moment.SLOW_STORE) {
+            s3.orElseThrow().setAiling(true);
+            run.watch("a slow store", Kind.WARM_UP, SLOW_STORE_BEFORE);
         } else if (moment == Moment.QUARTER) {
             run.expectFirstCommandAfter(Duration.ZERO);
         }
@@ -108,6 +115,7 @@ final class LostDisk extends Scenario {
         String name = switch (moment) {
             case CALM -> "kill";
             case QUARTER -> "kill at a quarter hour";
+            case SLOW_STORE -> "kill with a slow store";
             case BILLS -> "kill in a billing run";
         };
         run.note(format(
@@ -117,5 +125,6 @@ final class LostDisk extends Scenario {
                 run.engine().fail(Engine.Failure.KILLED);
             }
         });
+        s3.ifPresent(store -> store.setAiling(false));
     }
 }

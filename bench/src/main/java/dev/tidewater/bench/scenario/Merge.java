@@ -6,6 +6,8 @@ import dev.tidewater.bench.report.Machines;
 import dev.tidewater.bench.report.Recording;
 import dev.tidewater.bench.report.ReportFiles;
 import dev.tidewater.bench.report.Samples;
+import dev.tidewater.bench.report.TimeSpent;
+import dev.tidewater.bench.report.WorkerSamples;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,10 +52,16 @@ final class Merge implements Callable<Integer> {
                         + " figures would be of a lighter load; see its log");
             }
         }
-        List<Samples> machines = directories.stream()
-                .flatMap(directory -> Samples.read(directory).stream())
-                .toList();
+        List<Samples> machines = new ArrayList<>();
+        List<WorkerSamples> workers = new ArrayList<>();
+        for (Path directory : directories) {
+            Samples.read(directory).ifPresent(machine -> {
+                machines.add(machine);
+                workers.addAll(WorkerSamples.read(directory, machine));
+            });
+        }
         List<String> lines = new ArrayList<>(machines.isEmpty() ? List.of() : Machines.lines(machines, whole));
+        lines.addAll(workers.isEmpty() ? List.of() : TimeSpent.lines(workers, whole));
         lines.add("shards merged: " + shards.size());
         lines.forEach(System.out::println);
         if (out != null) {

@@ -35,8 +35,7 @@ final class MorePartitions extends Scenario {
     Duration drain;
 
     // Shows what follow-input --all-producers-use gains. Off by default, as it is in a job. Turn it on to compare the
-    // two.
-    // See journal/decisions/cost-after-a-growth.md.
+    // two. See journal/decisions/cost-after-a-growth.md.
     @Option(
             names = "--confirm",
             description = "Then tell the job that every lane has the new number, and measure again.")

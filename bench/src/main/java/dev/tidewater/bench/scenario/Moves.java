@@ -159,6 +159,9 @@ class Moves extends Scenario {
                 herd > 0 && bursts > 0 && profiles > 0 && bills > 0,
                 "--herd, --bursts, --profiles and --bills must be positive");
         Options.require(untilFile != null || !steps.contains(Step.HOLD), "the step hold needs --until-file");
+        Options.require(
+                options.url == null || !steps.contains(Step.DRAIN),
+                "the step drain cannot signal a worker of a job at --url; send SIGTERM yourself in the step hold");
         Options.require(options.control.toSeconds() > 0, "--control must be at least 1s; --steps can leave it out");
     }
 

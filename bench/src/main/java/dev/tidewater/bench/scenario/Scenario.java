@@ -3,6 +3,7 @@ package dev.tidewater.bench.scenario;
 import dev.tidewater.bench.engine.BenchException;
 import dev.tidewater.bench.engine.Engine;
 import dev.tidewater.bench.engine.JobChoice;
+import dev.tidewater.bench.handicap.SlowS3;
 import dev.tidewater.bench.load.Load;
 import dev.tidewater.bench.load.Workload;
 import dev.tidewater.bench.report.Recording;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Spec;
 abstract class Scenario implements Callable<Integer> {
     @Mixin
     Options options;
+
+    /** The server of --slow-s3, while the scenario is played. */
+    Optional<SlowS3> s3 = Optional.empty();
 
     @Spec
     CommandSpec command;
@@ -111,6 +115,7 @@ abstract class Scenario implements Callable<Integer> {
         boolean completed;
         try (Site site = new Site(options, job(), out)) {
             Engine engine = site.engine();
+            s3 = site.s3();
             narrator.whileStarting(
                     startingWorkers(),
                     spares,

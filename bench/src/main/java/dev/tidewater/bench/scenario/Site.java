@@ -37,6 +37,10 @@ final class Site implements AutoCloseable {
         return engine;
     }
 
+    Optional<SlowS3> s3() {
+        return s3;
+    }
+
     @Override
     public void close() {
         cleanUp();

@@ -17,7 +17,7 @@ class MachinesTest {
         List<Samples> machines = List.of(worker(20, 10), worker(40, 30), worker(90, 80), worker(1, 0));
 
         assertThat(Machines.lines(machines, recording(List.of(STEADY))).getLast())
-                .containsPattern("worker +3 +40/90 +0/0 +0.30/0.80 +1.2 ");
+                .containsPattern("worker +3 +40/90 +7/7 +0/0 +0.30/0.80 +1.2 ");
     }
 
     @Test
@@ -28,13 +28,13 @@ class MachinesTest {
 
     /** Flat out before the stretch, and copied while its last line was being written. */
     private static Samples worker(int busyPercent, int processPercent) {
-        return Samples.parse("""
+        return Samples.parse(SampleFiles.wholeLines("""
                 # w1 worker 1 1000
-                the columns' names
-                1,100,0,100,0,0,0,0,9,5000,2000
-                2,%1$d,0,%2$d,0,0,0,0,9,5000,2000
-                3,%1$d,0,%2$d,0,0,0,0,9,5000,2000
-                4,10""".formatted(busyPercent, processPercent));
+                second,busy,stolen,process
+                1,100,0,100
+                2,%1$d,7,%2$d
+                3,%1$d,7,%2$d
+                4,10""".formatted(busyPercent, processPercent)));
     }
 
     private static Recording recording(List<Stretch> stretches) {

@@ -22,6 +22,7 @@ import dev.tidewater.engine.controller.storage.EarlierJobs;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.ticks.Ticker;
 import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.port.BoundedLog;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Partition;
@@ -37,7 +38,9 @@ import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.protocol.client.Client;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +51,11 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
     private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
 
+    /** For so long after the job's end, workers and whoever waits for that can still hear of it. */
+    private static final Duration LINGERING = Duration.ofSeconds(10);
+
     private final Ports ports;
+    private final BoundedLog bounds;
     private final Settings settings;
     private final Topics topics;
     private final Job job;
@@ -67,6 +74,8 @@ public final class Controller {
     private final Applicants applicants;
     private final Ticker ticker;
     private Consumer<Boolean> onVetted = _ -> {};
+    private Runnable onEnded = () -> {};
+    private boolean isLingering;
     private Optional<SavepointSchedule> savepointSchedule = Optional.empty();
     private Orders orders = Orders.NONE;
     private GraphOfferer offerer;
@@ -76,7 +85,7 @@ public final class Controller {
     private String waiting = Client.NOT_LEADING;
 
     private Controller(
-            Ports ports,
+            Ports unbounded,
             Settings settings,
             Topics topics,
             Job job,
@@ -89,7 +98,8 @@ public final class Controller {
         this.controllers = List.copyOf(controllers);
         this.levels = levels;
         this.origin = origin;
-        this.ports = ports;
+        this.bounds = new BoundedLog(unbounded.log(), unbounded.loop());
+        this.ports = unbounded.withLog(bounds);
         this.settings = settings;
         this.topics = topics;
         this.job = job.requireWhole();
@@ -176,6 +186,28 @@ public final class Controller {
         onVetted = listener;
     }
 
+    /** The action runs when a job that was created with an end has reached it, and this controller is no longer needed. */
+    public void whenEnded(Runnable action) {
+        onEnded = action;
+    }
+
+    private void linger() {
+        if (!isLingering) {
+            isLingering = true;
+            ports.loop().schedule(LINGERING.plus(settings.failureTimeout().multipliedBy(2)), () -> onEnded.run());
+        }
+    }
+
+    private Optional<String> obstacleIn(ControlState state) {
+        return ownCode.obstacleIn(state)
+                .or(() -> orders.until().filter(_ -> state.isCreated()).flatMap(it -> it.obstacleIn(state.layout())));
+    }
+
+    /** When the job's last complete savepoint was begun. Empty unless this controller leads, and remembers one. */
+    public Optional<Long> lastSavedMillis() {
+        return Optional.ofNullable(leader).flatMap(Leader::lastSavedMillis);
+    }
+
     /** Empty unless this controller leads. */
     public Optional<Observation> observe(long lastMillis) {
         return Optional.ofNullable(leader).map(it -> it.observe(lastMillis));
@@ -227,11 +259,15 @@ public final class Controller {
                     public Optional<String> obstacleIn(ControlState state) {
                         offerer.follow(state);
                         if (state.isCreated()) {
+                            bounds.endingAt(state.layout().endsByTopic());
                             ticker.follow(state.layout());
+                            if (state.layout().hasEnded()) {
+                                linger();
+                            }
                         }
                         Optional<String> unfitness = offerer.isAwaitedIn(state)
                                 ? ownCode.obstacleToLevelIn(state)
-                                : ownCode.obstacleIn(state);
+                                : Controller.this.obstacleIn(state);
                         onVetted.accept(unfitness.isEmpty());
                         return unfitness;
                     }
@@ -287,10 +323,11 @@ public final class Controller {
         LeaderContext context = new LeaderContext(
                 lifetime.ports(), settings, topics, job, exchange, state, decisions, obstacle, ticker);
         ControlRecovery.ifOrdered(
-                context, site, ownCode::obstacleIn, this::waitBecause, () -> begin(context, id, generation));
+                context, site, this::obstacleIn, this::waitBecause, () -> begin(context, id, generation));
     }
 
     private void begin(LeaderContext context, JobId id, long generation) {
+        bounds.endingAt(context.state().isCreated() ? context.state().layout().endsByTopic() : Map.of());
         offerer.takeOver(context);
         EarlierJobs.ruleOut(context, site, origin.map(Origin::savepoint), this::waitBecause, () -> {
             waitBecause("is waiting for Kafka to describe the job's topics"
@@ -302,6 +339,7 @@ public final class Controller {
                     site,
                     origin,
                     orders,
+                    bounds,
                     levels.wanted(),
                     scaling.followGrowth(),
                     applicants,
@@ -319,7 +357,8 @@ public final class Controller {
                                     site,
                                     new ControllerPoll(context, controllers, levels),
                                     heartbeats,
-                                    generation)));
+                                    generation,
+                                    this::linger)));
         });
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller;
 
+import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.log.ControlEvent;
@@ -9,20 +10,25 @@ import dev.tidewater.engine.controller.savepoints.KeptHomes;
 import dev.tidewater.engine.controller.savepoints.Origin;
 import dev.tidewater.engine.controller.savepoints.Restoration;
 import dev.tidewater.engine.controller.savepoints.SharedRewrite;
+import dev.tidewater.engine.controller.starts.EndOrder;
+import dev.tidewater.engine.controller.starts.EndSurvey;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.InputSurvey;
 import dev.tidewater.engine.controller.storage.Site;
 import dev.tidewater.engine.controller.tables.InputProbe;
+import dev.tidewater.engine.port.BoundedLog;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.TableLoad;
+import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.protocol.client.Client;
 import dev.tidewater.engine.storage.schema.CanonicalKeys;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +43,7 @@ final class Creation {
             Site site,
             Optional<Origin> origin,
             Orders orders,
+            BoundedLog bounds,
             int featureLevel,
             boolean followsGrowth,
             Applicants applicants,
@@ -51,7 +58,7 @@ final class Creation {
                 () -> onWaiting.accept(Client.REFUSES + ": " + why));
         InputProbe probe = new InputProbe(context, site.topicsWithOldRows(), onWaiting, refuse);
         InputSurvey survey = new InputSurvey(context.ports(), context.topics(), context.job(), context.obstacle());
-        survey.describe((inputs, outputs) -> layOut(context, featureLevel, orders, inputs, outputs), found -> {
+        Consumer<InputSurvey.Found> begin = found -> {
             if (origin.isPresent()) {
                 Restoration.create(
                         context,
@@ -70,16 +77,55 @@ final class Creation {
                     _ -> true,
                     refuse,
                     placed -> probe.prepare(placed.layout(), placed.extents(), placed::readsAllOf, prepared -> {
-                        create(context, survey, orders.starts(), placed, prepared);
-                        then.run();
+                        obstacleToEnding(context.job(), prepared).ifPresentOrElse(refuse, () -> {
+                            create(context, survey, orders.starts(), placed, prepared);
+                            then.run();
+                        });
                     }));
+        };
+        findEnd(context, survey, orders, featureLevel, refuse, until -> {
+            // From here on every start, savepoint and table is judged by the topics as the job will see them.
+            until.ifPresent(it -> bounds.endingAt(it.endsByTopic()));
+            survey.describe((inputs, outputs) -> layOut(context, featureLevel, orders, until, inputs, outputs), begin);
         });
+    }
+
+    private static void findEnd(
+            LeaderContext context,
+            InputSurvey survey,
+            Orders orders,
+            int featureLevel,
+            Consumer<String> refuse,
+            Consumer<Optional<Until>> then) {
+        if (orders.until().isEmpty()) {
+            then.accept(Optional.empty());
+            return;
+        }
+        EndOrder order = orders.until().get();
+        EndSurvey ends = new EndSurvey(context.ports(), context.job(), survey, order, refuse);
+        order.obstacleIn(context.job(), orders.starts())
+                .or(() -> order.obstacleAt(
+                        context.job(), featureLevel, context.ports().log().nowMillis()))
+                .ifPresentOrElse(refuse, () -> ends.find(until -> then.accept(Optional.of(until))));
+    }
+
+    /** The times of a preload file's records are never read, so those from after the end could not be left out. */
+    private static Optional<String> obstacleToEnding(Job job, JobTopology layout) {
+        return IntStream.range(0, layout.inputs().size())
+                .filter(stage -> layout.until().flatMap(Until::millis).isPresent()
+                        && !layout.inputs().get(stage).state().preloads().isEmpty()
+                        && !Until.needsEveryRow(job, job.stages().get(stage)))
+                .mapToObj(stage -> "--until cannot end the table "
+                        + layout.inputs().get(stage).topic()
+                        + " at a time, since its topic has gained partitions. End the job at offsets")
+                .findFirst();
     }
 
     private static JobTopology layOut(
             LeaderContext context,
             int featureLevel,
             Orders orders,
+            Optional<Until> until,
             List<JobTopology.Input> inputs,
             List<JobTopology.Topic> outputs) {
         String instance = "%s-%016x"
@@ -94,12 +140,10 @@ final class Creation {
                 outputs,
                 hasInternalTopic ? ProducerTags.forJob(chosen) : ProducerTags.NONE,
                 featureLevel,
-                featureLevel >= Feature.CREATION_TIME.level()
-                        ? context.ports().loop().wallMillis()
-                        : 0,
-                Optional.of(new JobTopology.Graph(orders.graphVersion(), 0))
-                        .filter(graph -> graph.version() > 1 && featureLevel >= Feature.GRAPH_CHANGES.level()),
-                featureLevel >= Feature.CANONICAL_KEYS.level() && CanonicalKeys.canBeWrittenBy(context.job()));
+                context.ports().loop().wallMillis(),
+                Optional.of(new JobTopology.Graph(orders.graphVersion(), 0)).filter(graph -> graph.version() > 1),
+                featureLevel >= Feature.CANONICAL_KEYS.level() && CanonicalKeys.canBeWrittenBy(context.job()),
+                until);
     }
 
     private static void create(

@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.ControlLogWriter;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.LeaderContext;
+import dev.tidewater.engine.controller.log.LoggedSavepoint;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.StandbyHeartbeats;
@@ -60,6 +61,7 @@ import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.RpcEndpoint;
+import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.store.StoreGuard;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.RecoveryPoint;
@@ -117,7 +119,8 @@ final class Leader implements RpcEndpoint.Handler {
             Site site,
             ControllerPoll controllers,
             StandbyHeartbeats overheard,
-            long generation) {
+            long generation,
+            Runnable onEnded) {
         this.id = id;
         StoreGuard guard = StoreGuard.start(unguarded.ports(), unguarded.settings(), () -> {});
         this.context = unguarded.withPorts(guard.ports());
@@ -200,6 +203,8 @@ final class Leader implements RpcEndpoint.Handler {
         parts.onStart(overview::start);
         parts.onTick(() -> ifJournalIsUsable(unusedJournals::tick));
         parts.onTick(tableWaits::tick);
+        Ending ending = new Ending(context, heartbeats, onEnded);
+        parts.onStart(ending::start).onTick(ending::tick);
         parts.onTick(new TurnStages(context)::tick);
         parts.onTick(() -> context.ticker().follow(state.layout())).reporting(context.ticker()::problems);
         parts.onStart(levels::start).onTick(levels::tick);
@@ -213,8 +218,9 @@ final class Leader implements RpcEndpoint.Handler {
             Site site,
             ControllerPoll controllers,
             StandbyHeartbeats overheard,
-            long generation) {
-        Leader leader = new Leader(context, id, scaling, schedule, site, controllers, overheard, generation);
+            long generation,
+            Runnable onEnded) {
+        Leader leader = new Leader(context, id, scaling, schedule, site, controllers, overheard, generation, onEnded);
         context.decisions().beforeEach(event -> {
             leader.copies.onEvent(event);
             leader.overview.onEvent(event);
@@ -225,6 +231,13 @@ final class Leader implements RpcEndpoint.Handler {
         leader.tick();
         leader.planning.start();
         return leader;
+    }
+
+    Optional<Long> lastSavedMillis() {
+        return context.state().savings().reversed().stream()
+                .filter(saving -> saving.phase() == SaveStatus.Phase.DONE)
+                .findFirst()
+                .map(LoggedSavepoint::startedMillis);
     }
 
     Observation observe(long lastMillis) {
@@ -305,6 +318,8 @@ final class Leader implements RpcEndpoint.Handler {
                     Request.BeforeMove _,
                     Request.Read _,
                     Request.ScanStep _,
+                    Request.MakeMend _,
+                    Request.CheckEnd _,
                     Request.Cut _,
                     Request.Resume _,
                     Request.Rewrite _,

@@ -41,7 +41,7 @@ final class OwnCode {
     }
 
     Optional<String> obstacleToLevelIn(ControlState state) {
-        return levels.obstacleAt(state.requiredLevel());
+        return levels.obstacleAt(Math.max(state.requiredLevel(), levels.min()));
     }
 
     private Optional<String> obstacleToJobIn(ControlState state) {

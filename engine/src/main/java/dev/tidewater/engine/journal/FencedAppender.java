@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.Moment;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.wire.WireFormat;
@@ -89,9 +88,7 @@ public final class FencedAppender<T> {
      */
     public void allowParts(long ownWriter, IntSupplier featureLevel, Function<RecordPart.Piece, T> asPart) {
         writer = ownWriter;
-        sender.allowParts(
-                () -> featureLevel.getAsInt() >= Feature.RECORDS_IN_PARTS.level(),
-                piece -> format.encodeAt(featureLevel.getAsInt(), asPart.apply(piece), piece.bytes().length));
+        sender.allowParts(piece -> format.encodeAt(featureLevel.getAsInt(), asPart.apply(piece), piece.bytes().length));
     }
 
     /** Has a record count after this long a silence only if the one that counted before it is still in its place. */

@@ -1,18 +1,15 @@
 package dev.tidewater.engine.journal;
 
 import dev.tidewater.engine.journal.RecordPart.Piece;
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Topics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +49,7 @@ final class RecordSender {
 
     private final Ports ports;
     private final Partition partition;
-    private BooleanSupplier mayCut = () -> false;
+    private boolean mayCut;
     private Function<Piece, byte[]> asPart = Piece::bytes;
     private int partBytes = Integer.MAX_VALUE;
     private long refusedNanos;
@@ -68,8 +65,8 @@ final class RecordSender {
         this.partition = partition;
     }
 
-    void allowParts(BooleanSupplier allowed, Function<Piece, byte[]> encoder) {
-        mayCut = allowed;
+    void allowParts(Function<Piece, byte[]> encoder) {
+        mayCut = true;
         asPart = encoder;
     }
 
@@ -85,14 +82,6 @@ final class RecordSender {
 
     /** Sends what has not been acknowledged, and answers once all of that has been answered. */
     void send(Consumer<Result<Placement>> then) {
-        if (parts.size() == 1 && record.length > Log.MAX_RECORD_BYTES) {
-            // Kafka could take it once it is compressed, and readers would then skip it as a stranger's.
-            then.accept(Result.failed(
-                    Result.Fault.BATCH_REFUSED,
-                    "a record of " + record.length
-                            + " bytes could not be read back whole, and parts need feature level 1"));
-            return;
-        }
         List<Integer> missing = new ArrayList<>();
         for (int index = 0; index < offsets.length; index++) {
             if (offsets[index] == UNACKNOWLEDGED) {
@@ -107,9 +96,7 @@ final class RecordSender {
     }
 
     private void cut() {
-        int mostBytes = record.length > MAX_PART_BYTES && mayCut.getAsBoolean()
-                ? Math.min(partBytes, MAX_PART_BYTES)
-                : partBytes;
+        int mostBytes = record.length > MAX_PART_BYTES && mayCut ? Math.min(partBytes, MAX_PART_BYTES) : partBytes;
         int count = Math.clamp(Math.ceilDiv(record.length, mostBytes), 1, MAX_PARTS);
         parts = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
@@ -136,15 +123,8 @@ final class RecordSender {
     }
 
     private void onRefused(String detail, Consumer<Result<Placement>> then) {
-        if (!mayCut.getAsBoolean()) {
-            then.accept(Result.failed(
-                    Result.Fault.BATCH_REFUSED,
-                    "%s. At this feature level a record cannot be sent in parts, so the topic needs max.message.bytes=%d"
-                            .formatted(detail, Topics.MAX_RECORD_BYTES)));
-            return;
-        }
         Optional<Integer> smaller = findSmallerSize();
-        if (smaller.isEmpty()) {
+        if (!mayCut || smaller.isEmpty()) {
             then.accept(Result.failed(Result.Fault.BATCH_REFUSED, detail));
             return;
         }

@@ -146,7 +146,7 @@ public final class PartitionIds {
         return stageById[id >= ADDED ? (id - ADDED) >> INDEX_BITS : id];
     }
 
-    /** The partition's number in Kafka. */
+    /** The partition's number in its stage. That is also its number in Kafka, unless the stage has {@link SharedLogs}. */
     public int indexOf(int id) {
         return id >= ADDED ? id & ((1 << INDEX_BITS) - 1) : indexById[id];
     }

@@ -32,9 +32,6 @@ public interface JournalLog {
      */
     void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then);
 
-    /** From now on appends and publishes may be compressed with zstd, since every node of the job can read that. */
-    void allowZstd();
-
     /** Says which client quota is delaying this process's calls, or did a few seconds ago, and how to raise it. */
     Optional<String> throttling();
 

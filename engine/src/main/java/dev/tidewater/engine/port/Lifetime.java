@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ports that fall silent when the thing using them ends. A fenced term or controller is dropped whole, so none of its
@@ -73,8 +73,8 @@ public final class Lifetime {
         }
 
         @Override
-        public boolean hasIdleCore() {
-            return outer.loop().hasIdleCore();
+        public long outsideCpuNanos() {
+            return outer.loop().outsideCpuNanos();
         }
 
         @Override
@@ -141,11 +141,26 @@ public final class Lifetime {
         }
 
         @Override
+        public void willRead(String name, long position, int length) {
+            outer.disk().willRead(name, position, length);
+        }
+
+        @Override
+        public byte @Nullable [] readIfCached(String name, long position, int length) {
+            return outer.disk().readIfCached(name, position, length);
+        }
+
+        @Override
         public void write(String name, long position, byte[] bytes, int length) throws IOException {
             if (ended) {
                 throw new IOException(name + " belongs to a term that has ended");
             }
             outer.disk().write(name, position, bytes, length);
+        }
+
+        @Override
+        public void onCopied(String name, long end) throws IOException {
+            outer.disk().onCopied(name, end);
         }
 
         @Override
@@ -164,268 +179,14 @@ public final class Lifetime {
         }
     }
 
-    private final class ScopedLog implements Log {
-        @Override
-        public long nowMillis() {
-            return outer.log().nowMillis();
+    private final class ScopedLog extends ForwardingLog {
+        ScopedLog() {
+            super(outer.log());
         }
 
         @Override
-        public int firstSequence() {
-            return outer.log().firstSequence();
-        }
-
-        @Override
-        public Duration reconnectTime() {
-            return outer.log().reconnectTime();
-        }
-
-        @Override
-        public long roughnessMillis() {
-            return outer.log().roughnessMillis();
-        }
-
-        @Override
-        public boolean isTimeInDoubt() {
-            return outer.log().isTimeInDoubt();
-        }
-
-        @Override
-        public void compareClocks(String topic, byte[] record, Consumer<Result<List<ClockGap>>> then) {
-            outer.log().compareClocks(topic, record, whileAlive(then));
-        }
-
-        @Override
-        public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
-            outer.log().timeBrokers(others, whileAlive(then));
-        }
-
-        @Override
-        public void allowZstd() {
-            outer.log().allowZstd();
-        }
-
-        @Override
-        public Optional<String> throttling() {
-            return outer.log().throttling();
-        }
-
-        @Override
-        public void append(Partition partition, byte[] record, Consumer<Result<Long>> then) {
-            outer.log().append(partition, record, whileAlive(then));
-        }
-
-        @Override
-        public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
-            outer.log().read(partition, offset, maxBytes, whileAlive(then));
-        }
-
-        @Override
-        public void readOn(
-                Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
-            outer.log().readOn(partition, offset, leaderEpoch, maxBytes, whileAlive(then));
-        }
-
-        @Override
-        public void timeFollowers(String topic, int partitions, Consumer<Result<Long>> then) {
-            outer.log().timeFollowers(topic, partitions, whileAlive(then));
-        }
-
-        @Override
-        public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
-            outer.log().confirmEnd(partition, whileAlive(then));
-        }
-
-        @Override
-        public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
-            outer.log().confirmPosition(partition, whileAlive(then));
-        }
-
-        @Override
-        public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
-            outer.log().idleExtent(partition, partitions, whileAlive(then));
-        }
-
-        @Override
-        public void extent(Partition partition, Consumer<Result<Extent>> then) {
-            outer.log().extent(partition, whileAlive(then));
-        }
-
-        @Override
-        public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
-            outer.log().estimateExtent(partition, whileAlive(then));
-        }
-
-        @Override
-        public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
-            outer.log().findStableEnd(partition, whileAlive(then));
-        }
-
-        @Override
-        public void isPlainRecord(Partition partition, long offset, Consumer<Result<Boolean>> then) {
-            outer.log().isPlainRecord(partition, offset, whileAlive(then));
-        }
-
-        @Override
-        public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
-            outer.log().findFirstSince(partition, millis, whileAlive(then));
-        }
-
-        @Override
-        public void trim(Partition partition, long offset, Consumer<Result<Result.Done>> then) {
-            outer.log().trim(partition, offset, whileAlive(then));
-        }
-
-        @Override
-        public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
-            outer.log().describeTopic(topic, whileAlive(then));
-        }
-
-        @Override
-        public void checkSettings(String topic, TopicUse use, Consumer<Result<List<String>>> then) {
-            outer.log().checkSettings(topic, use, whileAlive(then));
-        }
-
-        @Override
-        public void guardOutput(String topic, boolean mayChange, Consumer<Result<Optional<String>>> then) {
-            outer.log().guardOutput(topic, mayChange, whileAlive(then));
-        }
-
-        @Override
-        public void checkFutureStamps(String topic, Duration mostAhead, Consumer<Result<Optional<String>>> then) {
-            outer.log().checkFutureStamps(topic, mostAhead, whileAlive(then));
-        }
-
-        @Override
-        public void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
-            outer.log().findTombstoneRetention(topic, whileAlive(then));
-        }
-
-        @Override
-        public void findStampLimit(String topic, Consumer<Result<Long>> then) {
-            outer.log().findStampLimit(topic, whileAlive(then));
-        }
-
-        @Override
-        public void estimateEnd(Partition partition, Consumer<Result<Position>> then) {
-            outer.log().estimateEnd(partition, whileAlive(then));
-        }
-
-        @Override
-        public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
-            outer.log().isAnnounced(partition, whileAlive(then));
-        }
-
-        @Override
-        public void exists(Partition partition, Consumer<Result<Boolean>> then) {
-            outer.log().exists(partition, whileAlive(then));
-        }
-
-        @Override
-        public void growTopic(String topic, int partitions, Consumer<Result<Result.Done>> then) {
-            outer.log().growTopic(topic, partitions, whileAlive(then));
-        }
-
-        @Override
-        public void newProducerId(Consumer<Result<Long>> then) {
-            outer.log().newProducerId(whileAlive(then));
-        }
-
-        @Override
-        public void publish(
-                Partition partition,
-                long producerId,
-                int firstSequence,
-                int count,
-                byte[] records,
-                Compression compression,
-                long stampMillis,
-                Consumer<Result<Position>> then) {
-            outer.log()
-                    .publish(
-                            partition,
-                            producerId,
-                            firstSequence,
-                            count,
-                            records,
-                            compression,
-                            stampMillis,
-                            whileAlive(then));
-        }
-
-        @Override
-        public void publish(
-                Partition partition,
-                long producerId,
-                int firstSequence,
-                int count,
-                byte[] records,
-                Compression compression,
-                long stampMillis,
-                Binding binding,
-                Consumer<Result<Position>> then) {
-            outer.log()
-                    .publish(
-                            partition,
-                            producerId,
-                            firstSequence,
-                            count,
-                            records,
-                            compression,
-                            stampMillis,
-                            binding,
-                            whileAlive(then));
-        }
-
-        @Override
-        public int tightBytes(int count, byte[] records) {
-            return outer.log().tightBytes(count, records);
-        }
-
-        @Override
-        public void traceProducer(
-                Partition partition, long producerId, Position floor, Consumer<Result<ProducerTrace>> then) {
-            outer.log().traceProducer(partition, producerId, floor, whileAlive(then));
-        }
-
-        @Override
-        public void fenceProducer(Partition partition, long producerId, int sequence, Consumer<Result<Boolean>> then) {
-            outer.log().fenceProducer(partition, producerId, sequence, whileAlive(then));
-        }
-
-        @Override
-        public void recheck(Partition partition, long offset, long lastBatch, Consumer<Result<Result.Done>> then) {
-            outer.log().recheck(partition, offset, lastBatch, whileAlive(then));
-        }
-
-        @Override
-        public void findBatchOf(Receipt receipt, Consumer<Result<Optional<Receipt.Batch>>> then) {
-            outer.log().findBatchOf(receipt, whileAlive(then));
-        }
-
-        @Override
-        public long unseenRestarts() {
-            return outer.log().unseenRestarts();
-        }
-
-        @Override
-        public void hasLost(Receipt receipt, Consumer<Result<Boolean>> then) {
-            outer.log().hasLost(receipt, whileAlive(then));
-        }
-
-        @Override
-        public void findRepeats(LateCopy copy, Position from, Consumer<Result<List<LateCopy.Repeat>>> then) {
-            outer.log().findRepeats(copy, from, whileAlive(then));
-        }
-
-        @Override
-        public void estimateEnds(String topic, int partitions, Consumer<Result<List<Position>>> then) {
-            outer.log().estimateEnds(topic, partitions, whileAlive(then));
-        }
-
-        @Override
-        public void maxMessageBytes(String topic, Consumer<Result<Integer>> then) {
-            outer.log().maxMessageBytes(topic, whileAlive(then));
+        <T> Consumer<T> passing(Consumer<T> then) {
+            return whileAlive(then);
         }
     }
 }

@@ -25,9 +25,9 @@ public interface Loop {
         return nanos() - idleNanos();
     }
 
-    /** Whether the process has lately left a good part of a core unused. Only the loop's own thread may ask. */
-    default boolean hasIdleCore() {
-        return false;
+    /** The processor time of the machine's other processes. It stands still where that is not known. Only the loop's own thread may ask. */
+    default long outsideCpuNanos() {
+        return 0;
     }
 
     /** Must be called on the engine's thread. */

@@ -7,6 +7,9 @@ import java.util.SortedMap;
 
 /** The snapshot store: immutable objects that all nodes share. Names hold letters, digits, dots and dashes. */
 public interface ObjectStore {
+    /** The memory that a {@link #download} takes. */
+    int DOWNLOAD_BUFFER_BYTES = 128 << 10;
+
     /** Copies the first bytes of the local file of this name. The object appears whole, and durably by the return. */
     void upload(String name, Disk disk, long size) throws IOException;
 
@@ -42,6 +45,17 @@ public interface ObjectStore {
     /** The same, for a read that no event is waiting for. It gives way to the others when the store throttles. */
     default byte[] readInBulk(String name, long position, int length) throws IOException {
         return read(name, position, length);
+    }
+
+    /**
+     * Copies a stretch of an object to the same place in the local file of its name, for events that are waiting. It takes little
+     * memory, so that many can run at once, and a distant store needs only one request. If it fails, a part may have been written.
+     */
+    default void download(String name, long position, int length, Disk disk) throws IOException {
+        for (int done = 0; done < length; done += DOWNLOAD_BUFFER_BYTES) {
+            byte[] bytes = read(name, position + done, Math.min(DOWNLOAD_BUFFER_BYTES, length - done));
+            disk.write(name, position + done, bytes, bytes.length);
+        }
     }
 
     /** Does nothing if there is no such object. */

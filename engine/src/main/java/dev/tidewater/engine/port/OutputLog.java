@@ -9,10 +9,16 @@ import java.util.function.Consumer;
  * The rules in {@link Log} hold for every call.
  */
 public interface OutputLog {
+    /** See {@link #batchesPerSecond}. They take about eight cores of the brokers. */
+    int KAFKA_BATCHES_PER_SECOND = 30_000;
+
     void newProducerId(Consumer<Result<Long>> then);
 
     /** Where every producer id's sequences start. Kafka's clients start at 0; a simulation starts near the wrap. */
     int firstSequence();
+
+    /** How many small batches all of a job's workers together should send to one topic between stages. A simulation's brokers may take very few. */
+    int batchesPerSecond();
 
     /**
      * Appends records as one batch under a producer id. Resending one of the id's last five batches unchanged succeeds

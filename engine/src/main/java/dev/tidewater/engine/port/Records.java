@@ -273,21 +273,49 @@ public record Records(
         int[] kept = IntStream.range(0, count)
                 .filter(i -> !isRemoved.test(offsets[i]))
                 .toArray();
-        if (kept.length == count) {
-            return this;
+        return kept.length == count ? this : keep(kept, data, pick(keyStarts, kept), pick(valueStarts, kept));
+    }
+
+    /** Those at some ascending indexes, in an array of their own, so that they do not keep the others in memory. */
+    public Records copyOf(int[] kept) {
+        int[] newKeyStarts = new int[kept.length];
+        int[] newValueStarts = new int[kept.length];
+        int bytes = 0;
+        for (int i = 0; i < kept.length; i++) {
+            newKeyStarts[i] = bytes;
+            newValueStarts[i] = bytes + Math.max(0, keyLengths[kept[i]]);
+            bytes = newValueStarts[i] + Math.max(0, valueLengths[kept[i]]) + headerLength(kept[i]);
         }
-        List<Oversized> keptOversized = oversized.stream()
-                .map(it -> new Oversized(Arrays.binarySearch(kept, it.index()), it.keyBytes(), it.valueBytes()))
-                .filter(it -> it.index() >= 0)
-                .toList();
+        byte[] copy = new byte[bytes];
+        for (int i = 0; i < kept.length; i++) {
+            int end = i + 1 < kept.length ? newKeyStarts[i + 1] : bytes;
+            copyBytes(keyStarts[kept[i]], copy, newKeyStarts[i], newValueStarts[i]);
+            copyBytes(valueStarts[kept[i]], copy, newValueStarts[i], end);
+        }
+        return keep(kept, copy, newKeyStarts, newValueStarts);
+    }
+
+    private void copyBytes(int start, byte[] target, int from, int until) {
+        if (from < until) {
+            System.arraycopy(data, start, target, from, until - from);
+        }
+    }
+
+    private Records keep(int[] kept, byte[] keptData, int[] keptKeyStarts, int[] keptValueStarts) {
+        List<Oversized> keptOversized = oversized.isEmpty()
+                ? oversized
+                : oversized.stream()
+                        .map(it -> new Oversized(Arrays.binarySearch(kept, it.index()), it.keyBytes(), it.valueBytes()))
+                        .filter(it -> it.index() >= 0)
+                        .toList();
         return new Records(
                 kept.length,
-                data,
+                keptData,
                 pick(offsets, kept),
                 pick(timestamps, kept),
-                pick(keyStarts, kept),
+                keptKeyStarts,
                 pick(keyLengths, kept),
-                pick(valueStarts, kept),
+                keptValueStarts,
                 pick(valueLengths, kept),
                 nextOffset,
                 endOffset,
@@ -296,17 +324,43 @@ public record Records(
                 nextRecordBytes,
                 flaws,
                 seal,
-                IntStream.of(kept).map(this::headerLength).toArray(),
+                headerLengths.length == 0
+                        ? headerLengths
+                        : IntStream.of(kept).map(this::headerLength).toArray(),
                 servingEpoch,
                 areStampedByBroker);
     }
 
     private static long[] pick(long[] column, int[] indexes) {
-        return IntStream.of(indexes).mapToLong(i -> column[i]).toArray();
+        long[] picked = new long[indexes.length];
+        for (int i = 0; i < picked.length; i++) {
+            picked[i] = column[indexes[i]];
+        }
+        return picked;
     }
 
     private static int[] pick(int[] column, int[] indexes) {
-        return IntStream.of(indexes).map(i -> column[i]).toArray();
+        int[] picked = new int[indexes.length];
+        for (int i = 0; i < picked.length; i++) {
+            picked[i] = column[indexes[i]];
+        }
+        return picked;
+    }
+
+    /** The answer to a read at or past the end of its partition. */
+    static Records none(long offset, long endOffset) {
+        int[] noInts = {};
+        return new Records(0, new byte[0], new long[0], new long[0], noInts, noInts, noInts, noInts, offset, endOffset);
+    }
+
+    /** As if the partition ended at an offset after the read's own. */
+    Records endingAt(long end) {
+        List<Flaw> earlier = flaws.stream()
+                .filter(flaw -> flaw.from() < end)
+                .map(flaw -> new Flaw(flaw.kind(), flaw.from(), Math.min(flaw.until(), end), flaw.producerTag()))
+                .toList();
+        Records kept = nextOffset >= end ? before(end) : this;
+        return with(kept.count, kept.nextOffset, kept.nextRecordBytes, earlier, kept.seal, Math.min(endOffset, end));
     }
 
     /** As if the read had stopped at an offset, before any flaw that matters. */
@@ -321,6 +375,10 @@ public record Records(
     }
 
     private Records with(int kept, long next, int nextBytes, List<Flaw> others, Seal otherSeal) {
+        return with(kept, next, nextBytes, others, otherSeal, endOffset);
+    }
+
+    private Records with(int kept, long next, int nextBytes, List<Flaw> others, Seal otherSeal, long end) {
         return new Records(
                 kept,
                 data,
@@ -331,7 +389,7 @@ public record Records(
                 valueStarts,
                 valueLengths,
                 next,
-                endOffset,
+                end,
                 leaderEpoch,
                 oversized,
                 nextBytes,

@@ -18,8 +18,10 @@ public interface Tasks {
         RECOVERY,
         /** Work that needs no store, and so must not wait behind tasks that a hung store holds. */
         LOCAL_WORK,
-        /** Snapshots, transfers and clean-up. */
+        /** Snapshots, downloads and clean-up. */
         UPKEEP,
+        /** Reading, packing and writing the pieces of files that go between workers. It needs no store, so few run at once. */
+        COPY,
         /** Timing the disk, which must wait behind nothing else. */
         CHECKUP,
         /** Merging small runs: never urgent. */

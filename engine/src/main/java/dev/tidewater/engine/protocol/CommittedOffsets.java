@@ -25,8 +25,11 @@ public final class CommittedOffsets {
                                     stage.has(range.range()) && range.sources().isEmpty());
             for (int index = 0; index < stage.partitions() + stage.addedPartitions(); index++) {
                 long offset = slowest.getOrDefault(PartitionIds.idOfSource(stage.ids(), index), RangeStatus.UNKNOWN);
-                // Two stages may read one topic.
-                offsets.merge(new Partition(stage.topic(), index), isKnown ? offset : RangeStatus.UNKNOWN, Long::min);
+                // Two stages may read one topic, and several partitions one log.
+                offsets.merge(
+                        new Partition(stage.topic(), stage.logs().logOf(index)),
+                        isKnown ? offset : RangeStatus.UNKNOWN,
+                        Long::min);
             }
         }
         offsets.values().removeIf(offset -> offset < 0);

@@ -7,11 +7,10 @@ import dev.tidewater.engine.wire.FeatureLevels;
  * that it knows, and uses one only when its level is in force. A worker asks its term's {@link FeatureGate}, and a leader asks
  * {@link JobTopology#has}.
  *
- * <p>Level 0 has none of them: it is the formats of commit f82a90be.
+ * <p>This build processes nothing at level 0, so what level 1 added needs no gate. The exceptions listed here decide how a leader reads a
+ * control log of level 0, and closes its terms.
  */
 public enum Feature {
-    /** Records between stages carry how far their senders have read, so that a join takes its inputs in the order of time. */
-    ALIGNED_JOINS(1),
 
     /**
      * Those records say who stamped them, a join's earlier rows say when their changes arrived, and the control log holds what each
@@ -58,14 +57,6 @@ public enum Feature {
     /** A control log that is full of late ends moves them to the store. An older build would not look for those terms' late batches. */
     FILED_ENDS(3),
 
-    /** A record between stages may be the partial aggregate of several. An older build would take it for a bad record. */
-    PARTIAL_AGGREGATES(1),
-    /** A table loads the rows that lie on partitions which their keys had before the topic grew. */
-    GROWN_TABLES(1),
-
-    /** A range reads several partitions after its input has grown. An older build would forget how far it has come in them. */
-    GROWING_INPUTS(1),
-
     /**
      * A growth says where its topic's partitions ended just before it, and checkpoints say what watermark a range had there. An older build
      * would skip both, and judge the first records of a moved key by how far its range had come.
@@ -87,56 +78,11 @@ public enum Feature {
      */
     UNASKED_OUTPUTS(3),
 
-    /** The control log holds a platform's word that a worker's machine is off. */
-    GONE_WORKERS(1),
-
-    /** A result has an id in a header, and may be sent again when nothing shows whether it arrived. */
-    OUTPUT_IDS(1),
-
     /** No result is written below the floor in its commit, so a finisher trusts that floor across any elections. */
     FIRM_FLOORS(1),
 
-    /** The control log holds an operator's verdict on a schema id that the job does not know. */
-    SCHEMA_VERDICTS(1),
-
     /** The control log holds the word that a leap in event time is right. */
     BELIEVED_TIMES(2),
-
-    /** Workers compress journals and outputs with zstd, which an older node cannot read unless it can load a native library. */
-    ZSTD(1),
-
-    /** A schema holds the bytes of its codecs' example values. */
-    CODEC_EXAMPLES(1),
-
-    /** The names of SST files have a hash in them. An older collector would not know such files, and never delete them. */
-    SCATTERED_NAMES(1),
-
-    /** A segment of an SST file has a filter of its map entries. */
-    ENTRY_FILTERS(1),
-
-    /** A commit or a record of the control log that is too large for its topic is written in parts. */
-    RECORDS_IN_PARTS(1),
-
-    /** A checkpoint lists its layers in a dense form. An older build would skip that, and take the range for empty. */
-    PACKED_LAYERS(1),
-
-    /** A job knows when it was created, so that its fencing tokens follow those of earlier jobs. */
-    CREATION_TIME(1),
-
-    /** A savepoint keeps its ranges' layers as they are, and shares their files with the job's other savepoints. */
-    INCREMENTAL_SAVEPOINTS(1),
-
-    /** Workers rewrite a savepoint's state for another number of partitions. */
-    SHARED_REWRITES(1),
-
-    /** A handover names the keys that were changed since earlier owners froze their copies. */
-    WRITTEN_KEYS(1),
-
-    /** An earlier owner compresses the state that it sends. */
-    COMPRESSED_STATE(1),
-
-    /** An earlier owner says when its own events are late, so that its files are taken from the store. */
-    BUSY_SOURCES(1),
 
     /** A window's cell says whether the timer of its next early result is set. An older build would misread its revision. */
     NOTED_EARLY_TIMERS(2),
@@ -156,22 +102,23 @@ public enum Feature {
     /** A job that begins empty writes its keys in their canonical form. An older build would find no state under a tree that it left unsorted. */
     CANONICAL_KEYS(3),
 
+    /** A new owner asks for the briefs of the keys that its input names. An older build would drop that request. */
+    BRIEFS_ON_DEMAND(3),
+
     /** Workers answer scans of a state. An older build would not know the request. */
     SCANS(3),
 
+    /** Workers make an operator's changes of one key. An older build would not know the request, and would leave audit records behind an erasure. */
+    MENDS(3),
+
+    /** A job may be created with an end. An older build would read on past it. */
+    UNTIL(3),
+
+    /** Senders also combine records for windows with updates, and for running aggregates. An older build could not merge those. */
+    COMBINED_UPDATES(3),
+
     /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
     SAVED_TIMER_SKIPS(3),
-
-    /** A heartbeat has figures for each stage. */
-    STAGE_VITALS(1),
-
-    /** A heartbeat says what arrives for each range, and what that costs. */
-    DEMAND(1),
-
-    /** A worker with no ranges says which files its earlier terms have left on its disk. */
-    LEFTOVER_FILES(1),
-    /** An upgrade adds and drops stages. The table of partition ids then has gaps, and terms of two graphs are open at once. */
-    GRAPH_CHANGES(1),
 
     /** The control log says which workers an operator has drained, so that no rescale calls them back. */
     RECORDED_DRAINS(2),
@@ -185,6 +132,9 @@ public enum Feature {
     /** A restatement has its outputs' ends in a packed form. An older controller would find none, and look for no lost commit. */
     PACKED_ENDS(3),
 
+    /** The partitions of a new, wide stage share a few of Kafka's. An older build would write and read each in its own. */
+    SHARED_LOGS(3),
+
     /** In a large fleet, most heartbeats give way to pulses, which an older controller would drop. */
     PULSES(3),
 
@@ -193,7 +143,7 @@ public enum Feature {
 
     /**
      * A load takes rows that are deleted later, and its checkpoints say where their tombstones lie. The control log and savepoints have each
-     * input's {@link InputPast}. An older build would skip both, and pass the loss of a tombstone.
+     * input's {@code InputPast}. An older build would skip both, and pass the loss of a tombstone.
      */
     TABLE_RECORDS(2);
 

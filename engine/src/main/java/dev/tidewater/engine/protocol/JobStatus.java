@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.SharedLogs;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Address;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param unowned the ranges that no worker has now
  * @param skipped the latest records and timers that operators have skipped
  * @param hotKeys the hottest first
+ * @param until present if the job is to end
  */
 public record JobStatus(
         @Field(1) String job,
@@ -38,7 +40,8 @@ public record JobStatus(
         @Field(11) List<RangeStatus> unowned,
         @Field(12) List<CallSite> skipped,
         @Field(220) Optional<FeatureStatus> features,
-        @Field(1040) List<Vitals.HotKey> hotKeys) {
+        @Field(1040) List<Vitals.HotKey> hotKeys,
+        @Field(1200) Optional<Until> until) {
 
     /** All of the job's, with or without an owner. */
     public List<RangeStatus> ranges() {
@@ -74,7 +77,8 @@ public record JobStatus(
                 unowned.stream().map(change).toList(),
                 skipped,
                 features,
-                hotKeys);
+                hotKeys,
+                until);
     }
 
     /** Of all stages together. */
@@ -85,6 +89,7 @@ public record JobStatus(
     /**
      * @param senders the stages that write the topic, if it is internal
      * @param allowsOldCounts whether events wait for their keys' old partitions, since a producer may still send there
+     * @param sharedLogs as in {@link JobTopology.Input}
      */
     public record Stage(
             @Field(1) String name,
@@ -94,9 +99,10 @@ public record JobStatus(
             @Field(6) List<String> senders,
             @Field(value = 380, optional = true) int addedPartitions,
             @Field(value = 381, optional = true) int readFactor,
-            @Field(value = 820, optional = true) boolean allowsOldCounts) {
+            @Field(value = 820, optional = true) boolean allowsOldCounts,
+            @Field(value = 1160, optional = true) int sharedLogs) {
         public Stage(String name, String topic, StageIds ids, boolean eventTime, List<String> senders) {
-            this(name, topic, ids, eventTime, senders, 0, 1, false);
+            this(name, topic, ids, eventTime, senders, 0, 1, false, 0);
         }
 
         /** How far a range has come in its own partition, or {@link RangeStatus#UNKNOWN}. */
@@ -110,13 +116,22 @@ public record JobStatus(
             return indexOf(range) >= 0;
         }
 
-        /** The number that Kafka gives to the range's partition. */
+        /** The number of the range's partition in the stage. */
         public int indexOf(Range range) {
             return ids.indexOf(range.partition());
         }
 
         public int partitions() {
             return ids.partitions();
+        }
+
+        public SharedLogs logs() {
+            return new SharedLogs(partitions(), sharedLogs > 0 ? sharedLogs : partitions());
+        }
+
+        /** As {@link JobTopology#firstInLogOf}. */
+        public int firstInLogOf(int partition) {
+            return sharedLogs > 0 ? ids.idOf(logs().firstIn(logs().logOf(ids.indexOf(partition)))) : partition;
         }
     }
 

@@ -6,6 +6,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.SharedLogs;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Partition;
@@ -17,6 +18,7 @@ import dev.tidewater.engine.wire.Derived;
 import dev.tidewater.engine.wire.Field;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -30,8 +32,9 @@ import java.util.stream.Stream;
  * @param outputs internal topics included
  * @param producerTag none for a job of one stage, or one that an earlier release created
  * @param featureLevel the level in force, which says what {@link Feature}s nodes may use
- * @param createdMillis the first part of its fencing tokens; 0 if it was created without {@link Feature#CREATION_TIME}
+ * @param createdMillis the first part of its fencing tokens; 0 if it was created at feature level 0
  * @param hasCanonicalKeys see {@link KeySpelling}. It never changes, and a job from a savepoint has that savepoint's
+ * @param until present if the job is to end
  */
 public record JobTopology(
         @Field(1) String instance,
@@ -42,6 +45,7 @@ public record JobTopology(
         @Field(value = 240, optional = true) long createdMillis,
         @Field(420) Optional<Graph> graph,
         @Field(value = 1095, optional = true) boolean hasCanonicalKeys,
+        @Field(1200) Optional<Until> until,
         @Derived PartitionIds ids) {
 
     /**
@@ -59,7 +63,8 @@ public record JobTopology(
             int featureLevel,
             long createdMillis,
             Optional<Graph> graph,
-            boolean hasCanonicalKeys) {
+            boolean hasCanonicalKeys,
+            Optional<Until> until) {
         this(
                 instance,
                 inputs,
@@ -69,6 +74,7 @@ public record JobTopology(
                 createdMillis,
                 graph,
                 hasCanonicalKeys,
+                until,
                 idsOf(inputs, graph));
     }
 
@@ -79,7 +85,16 @@ public record JobTopology(
             int producerTag,
             int featureLevel,
             long createdMillis) {
-        this(instance, inputs, outputs, producerTag, featureLevel, createdMillis, Optional.empty(), false);
+        this(
+                instance,
+                inputs,
+                outputs,
+                producerTag,
+                featureLevel,
+                createdMillis,
+                Optional.empty(),
+                false,
+                Optional.empty());
     }
 
     public JobTopology(String instance, List<Input> inputs, List<Topic> outputs) {
@@ -134,6 +149,7 @@ public record JobTopology(
      * @param timers whether its ranges are cut only between grains, so that it can have timers
      * @param appendedIds those of the partitions that it has gained since the job was created
      * @param firstId that of its first partition, once the job's graph has changed
+     * @param sharedLogs how many of Kafka's partitions its own lie in, if they {@linkplain SharedLogs share} them; or else 0
      */
     public record Input(
             @Field(1) String stage,
@@ -142,7 +158,8 @@ public record JobTopology(
             @Field(4) boolean timers,
             @Field(5) InputState state,
             @Field(210) List<Integer> appendedIds,
-            @Field(420) Optional<Integer> firstId) {
+            @Field(420) Optional<Integer> firstId,
+            @Field(value = 1160, optional = true) int sharedLogs) {
 
         public Input(
                 String stage,
@@ -151,7 +168,7 @@ public record JobTopology(
                 boolean timers,
                 InputState state,
                 List<Integer> appendedIds) {
-            this(stage, topic, partitions, timers, state, appendedIds, Optional.empty());
+            this(stage, topic, partitions, timers, state, appendedIds, Optional.empty(), 0);
         }
         /** Of a new job. */
         public Input(String stage, String topic, int partitions, boolean timers, InputState state) {
@@ -167,7 +184,22 @@ public record JobTopology(
             return new PartitionHistory(partitions, state.growths());
         }
 
-        /** How many partitions the job reads. Those that the topic has gained are the home of no key, and have no ranges. */
+        public SharedLogs logs() {
+            return new SharedLogs(partitions, sharedLogs > 0 ? sharedLogs : partitions);
+        }
+
+        /** How many of Kafka's partitions have records for the stage. They are the first ones. */
+        public int usedPartitions() {
+            return sharedLogs > 0 ? sharedLogs : topicPartitions();
+        }
+
+        /** For a stage that is yet to begin. */
+        public Input in(SharedLogs logs) {
+            return new Input(
+                    stage, topic, partitions, timers, state, appendedIds, firstId, logs.areShared() ? logs.logs() : 0);
+        }
+
+        /** How many partitions the job knows its topic to have. Those that the topic has gained are the home of no key, and have no ranges. */
         public int topicPartitions() {
             return state.growths().isEmpty()
                     ? partitions
@@ -184,12 +216,12 @@ public record JobTopology(
         }
 
         public Input with(InputState newState) {
-            return new Input(stage, topic, partitions, timers, newState, appendedIds, firstId);
+            return new Input(stage, topic, partitions, timers, newState, appendedIds, firstId, sharedLogs);
         }
 
         /** As a stage of a changed graph. */
         public Input placedAt(int id, boolean hasTimers) {
-            return new Input(stage, topic, partitions, hasTimers, state, appendedIds, Optional.of(id));
+            return new Input(stage, topic, partitions, hasTimers, state, appendedIds, Optional.of(id), sharedLogs);
         }
     }
 
@@ -219,33 +251,56 @@ public record JobTopology(
     }
 
     public JobTopology with(Topic output) {
-        return new JobTopology(
-                instance,
-                inputs,
-                Stream.concat(outputs.stream(), Stream.of(output)).toList(),
-                producerTag,
-                featureLevel,
-                createdMillis,
-                graph,
-                hasCanonicalKeys);
+        return withTopics(
+                inputs, Stream.concat(outputs.stream(), Stream.of(output)).toList());
     }
 
     public JobTopology withChanged(Topic output) {
-        return new JobTopology(
-                instance,
+        return withTopics(
                 inputs,
                 outputs.stream()
                         .map(each -> each.name().equals(output.name()) ? output : each)
-                        .toList(),
+                        .toList());
+    }
+
+    private JobTopology withTopics(List<Input> newInputs, List<Topic> newOutputs) {
+        return new JobTopology(
+                instance,
+                newInputs,
+                newOutputs,
                 producerTag,
                 featureLevel,
                 createdMillis,
                 graph,
-                hasCanonicalKeys);
+                hasCanonicalKeys,
+                until);
     }
 
     public JobTopology atFeatureLevel(int level) {
-        return new JobTopology(instance, inputs, outputs, producerTag, level, createdMillis, graph, hasCanonicalKeys);
+        return new JobTopology(
+                instance, inputs, outputs, producerTag, level, createdMillis, graph, hasCanonicalKeys, until);
+    }
+
+    public boolean hasEnded() {
+        return until.filter(Until::hasEnded).isPresent();
+    }
+
+    public JobTopology ended() {
+        return new JobTopology(
+                instance,
+                inputs,
+                outputs,
+                producerTag,
+                featureLevel,
+                createdMillis,
+                graph,
+                hasCanonicalKeys,
+                until.map(Until::ended));
+    }
+
+    /** For a {@link dev.tidewater.engine.port.BoundedLog}. */
+    public Map<String, List<Long>> endsByTopic() {
+        return until.map(Until::endsByTopic).orElse(Map.of());
     }
 
     public KeySpelling keySpelling() {
@@ -255,7 +310,7 @@ public record JobTopology(
     /** For a job that is yet to be created. */
     public JobTopology withCanonicalKeys(boolean areCanonical) {
         return new JobTopology(
-                instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, areCanonical);
+                instance, inputs, outputs, producerTag, featureLevel, createdMillis, graph, areCanonical, until);
     }
 
     /** Whether every node of the job understands a feature, so that this one may use it. Once true, it stays true. */
@@ -273,33 +328,25 @@ public record JobTopology(
     }
 
     public JobTopology with(int stage, InputState state) {
+        return withInput(stage, inputs.get(stage).with(state));
+    }
+
+    /** For a stage behind a {@code keyBy} that is yet to begin. Its senders write only to those logs. */
+    public JobTopology with(int stage, SharedLogs logs) {
+        Input input = inputs.get(stage).in(logs);
+        return withInput(stage, input).withChanged(new Topic(input.topic(), logs.logs()));
+    }
+
+    private JobTopology withInput(int stage, Input input) {
         List<Input> changed = new ArrayList<>(inputs);
-        changed.set(stage, inputs.get(stage).with(state));
-        return new JobTopology(
-                instance,
-                List.copyOf(changed),
-                outputs,
-                producerTag,
-                featureLevel,
-                createdMillis,
-                graph,
-                hasCanonicalKeys);
+        changed.set(stage, input);
+        return withTopics(List.copyOf(changed), outputs);
     }
 
     /** For a job that is yet to be created, since it gives later stages other ids. */
     public JobTopology withHomes(int stage, int homes) {
         Input input = inputs.get(stage);
-        List<Input> changed = new ArrayList<>(inputs);
-        changed.set(stage, new Input(input.stage(), input.topic(), homes, input.timers(), input.state()));
-        return new JobTopology(
-                instance,
-                List.copyOf(changed),
-                outputs,
-                producerTag,
-                featureLevel,
-                createdMillis,
-                graph,
-                hasCanonicalKeys);
+        return withInput(stage, new Input(input.stage(), input.topic(), homes, input.timers(), input.state()));
     }
 
     /** The id that the job publishes under, given one that Kafka has allotted. */
@@ -309,14 +356,16 @@ public record JobTopology(
 
     /** Where an epoch starts: where its predecessors closed, unless its input has been reset or has grown in between. */
     public Checkpoint startOf(Epoch epoch, Range range, List<Checkpoint> closings) {
-        int index = locate(range.partition()).index();
+        int index = ids.indexOf(range.partition());
+        SharedLogs logs = inputs.get(stageOf(range.partition())).logs();
         List<Checkpoint> carried = new ArrayList<>(closings);
         for (InputState.Reset reset :
                 inputs.get(stageOf(range.partition())).state().resets()) {
             carried.replaceAll(closing -> reset.liesBetween(closing.epoch(), epoch)
                     ? closing.withEachSource(
                             index,
-                            (source, part) -> source.partition() == reset.partition() ? reset.applyTo(part) : part)
+                            (source, part) ->
+                                    logs.logOf(source.partition()) == reset.partition() ? reset.applyTo(part) : part)
                     : closing);
         }
         PartitionHistory history = historyOf(epoch, range);
@@ -341,7 +390,24 @@ public record JobTopology(
 
     /** The ids of the partitions whose ranges read the one that has this number in the stage's topic. */
     public IntStream readersOf(int stage, int index) {
-        return inputs.get(stage).history().homesReading(index).map(home -> partitionOf(stage, home));
+        Input input = inputs.get(stage);
+        IntStream homes = input.sharedLogs() > 0
+                ? input.logs().partitionsIn(index)
+                : input.history().homesReading(index);
+        return homes.map(home -> partitionOf(stage, home));
+    }
+
+    /** One id for all the partitions that lie in the same one of Kafka's: that of the first. */
+    public int firstInLogOf(int partition) {
+        int stage = stageOf(partition);
+        return inputs.get(stage).sharedLogs() > 0
+                ? firstInLog(stage, locate(partition).index())
+                : partition;
+    }
+
+    /** The same, given the number in the stage's topic. */
+    public int firstInLog(int stage, int index) {
+        return ids.idOfSource(stage, inputs.get(stage).logs().firstIn(index));
     }
 
     /** The ids of all the partitions that a stage reads, in the order of their numbers in Kafka. */
@@ -351,8 +417,7 @@ public record JobTopology(
 
     /** Whether a stage can go on when its input gains partitions. A growth cannot start at an offset in a preload file. */
     public boolean canFollowGrowth(Job job, int stage) {
-        return has(Feature.GROWING_INPUTS)
-                && !job.stages().get(stage).isInternal()
+        return !job.stages().get(stage).isInternal()
                 && inputs.get(stage).state().preloads().isEmpty();
     }
 
@@ -376,7 +441,7 @@ public record JobTopology(
         return inputs.stream().map(Input::stage).toList().indexOf(stage);
     }
 
-    /** The id of the partition that has this number in the stage's topic. */
+    /** The id of the partition that has this number in the stage. */
     public int partitionOf(int stage, int index) {
         return ids.idOf(stage, index);
     }
@@ -420,9 +485,14 @@ public record JobTopology(
                 inputs.get(stageOf(partition)).state().topicId());
     }
 
-    /** The partition as Kafka knows it. */
+    /** Where the partition's records are in Kafka. Other partitions' may {@linkplain SharedLogs be there too}. */
     public Partition locate(int partition) {
-        int stage = stageOf(partition);
-        return new Partition(inputs.get(stage).topic(), ids.indexOf(partition));
+        Input input = inputs.get(stageOf(partition));
+        return new Partition(input.topic(), input.logs().logOf(ids.indexOf(partition)));
+    }
+
+    /** The partition by its number in its stage, which names the place of its keys' state and timers. */
+    public Partition homeOf(int partition) {
+        return new Partition(inputs.get(stageOf(partition)).topic(), ids.indexOf(partition));
     }
 }

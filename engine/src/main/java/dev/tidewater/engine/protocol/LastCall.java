@@ -33,6 +33,6 @@ public record LastCall(
         return Optional.of(
                 timer.isEmpty()
                         ? CallSite.ofRecord(stage, layout.locate(partition), offset)
-                        : new CallSite(stage, layout.locate(partition), offset, timer));
+                        : new CallSite(stage, layout.homeOf(partition), offset, timer));
     }
 }

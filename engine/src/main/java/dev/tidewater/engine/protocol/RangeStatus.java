@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -128,9 +129,15 @@ public record RangeStatus(
      * it can be, unless that would be 0.
      */
     public static long lagOf(Collection<RangeStatus> ranges) {
+        return lagOf(ranges, partition -> partition);
+    }
+
+    /** @param logOf gives one number to all the partitions that share a log, whose records count once */
+    public static long lagOf(Collection<RangeStatus> ranges, IntUnaryOperator logOf) {
         Map<Integer, Long> byPartition = new HashMap<>();
         ranges.forEach(range -> range.bySource()
-                .forEach(source -> byPartition.merge(source.partition(), Math.max(0, source.lag()), Math::max)));
+                .forEach(source ->
+                        byPartition.merge(logOf.applyAsInt(source.partition()), Math.max(0, source.lag()), Math::max)));
         long known = byPartition.values().stream().mapToLong(Long::longValue).sum();
         return known == 0 && ranges.stream().anyMatch(range -> range.lag() == UNKNOWN) ? UNKNOWN : known;
     }

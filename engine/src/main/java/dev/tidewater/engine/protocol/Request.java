@@ -29,6 +29,15 @@ public sealed interface Request {
     /** @param first whether to send the rest of the key's working set too */
     record Touch(@Field(1) PageQuery query, @Field(2) boolean first) {}
 
+    /**
+     * Asks for the briefs of keys that input has named. Answered at once with {@link Response.Pages}, which has an entry for each key, in
+     * the same order. An entry leaves its key out, and is empty unless the key is in memory. It needs {@link Feature#BRIEFS_ON_DEMAND}.
+     */
+    @Case(1010)
+    record FetchBriefs(@Field(1) List<KeysOfEpoch> lists) implements OfSource {}
+
+    record KeysOfEpoch(@Field(1) Epoch epoch, @Field(2) List<byte[]> keys) {}
+
     /** The next piece of a span. Answered with {@link Response.Sections}. */
     @Case(2)
     record ReadSpan(@Field(1) Span span, @Field(2) long fromCommit) implements OfSource {}
@@ -59,13 +68,15 @@ public sealed interface Request {
      * A piece of a run's file. Answered with {@link Response.Bytes}.
      *
      * @param awaited whether the asker's events are late for want of it; only a hint
+     * @param compressed whether the asker's link is so narrow or dear that compressing the piece pays; only a hint
      */
     @Case(4)
     record ReadRun(
             @Field(1) SstView layer,
             @Field(2) long position,
             @Field(3) int length,
-            @Field(value = 310, optional = true) boolean awaited)
+            @Field(value = 310, optional = true) boolean awaited,
+            @Field(value = 1100, optional = true) boolean compressed)
             implements OfSource {}
 
     /** Requests that only open paths, ahead of a plan. Answered with {@link Response.Ready}. */
@@ -108,6 +119,10 @@ public sealed interface Request {
             @Field(2) int partition,
             @Field(3) CellPosition from) implements Request {}
 
+    /** Of a key's owner, once the job has {@link Feature#MENDS}. Answered with {@link Response.Mended}. */
+    @Case(1200)
+    record MakeMend(@Field(1) Mend mend) implements Request {}
+
     /**
      * Controller to worker, for a savepoint. Answered with {@link Response.Parts}.
      *
@@ -131,6 +146,18 @@ public sealed interface Request {
             this(attempt, ranges, pause, timeoutMillis, Optional.empty(), Optional.empty(), false);
         }
     }
+
+    /**
+     * Leader to worker, in a job that is to end. Answered with {@link Response.AtEnd} if these epochs of one stage are all done.
+     *
+     * @param ends of the stage's partitions, by their numbers in Kafka
+     * @param watermark through which their timers must have fired
+     */
+    @Case(1201)
+    record CheckEnd(
+            @Field(1) List<Epoch> epochs,
+            @Field(2) List<Long> ends,
+            @Field(3) long watermark) implements Request {}
 
     /** An epoch, and an input offset that it must have come to before it is cut. */
     record Reach(@Field(1) Epoch epoch, @Field(2) long offset) {}

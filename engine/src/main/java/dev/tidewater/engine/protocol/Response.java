@@ -42,16 +42,9 @@ public sealed interface Response {
             @Field(value = 310, optional = true) boolean lacksKeys)
             implements Response {}
 
-    /**
-     * @param leavesInMillis when the sender exits, if it has been told to; only a hint
-     * @param isBusy whether the sender's own events are short of time, so that the store had better give the next pieces; only a hint
-     */
+    /** @param leavesInMillis when the sender exits, if it has been told to; only a hint */
     @Case(5)
-    record Bytes(
-            @Field(1) byte[] bytes,
-            @Field(310) Optional<Long> leavesInMillis,
-            @Field(value = 640, optional = true) boolean isBusy)
-            implements Response {}
+    record Bytes(@Field(1) byte[] bytes, @Field(310) Optional<Long> leavesInMillis) implements Response {}
 
     @Case(6)
     record Ready() implements Response {}
@@ -62,6 +55,13 @@ public sealed interface Response {
     /** @param next empty at the end of the partition */
     @Case(1060)
     record Scanned(@Field(1) List<Scan.Row> rows, @Field(2) Optional<CellPosition> next) implements Response {}
+
+    @Case(1200)
+    record Mended(@Field(1) Mend.Answer answer) implements Response {}
+
+    /** @param watermark the lowest of the ranges' */
+    @Case(1201)
+    record AtEnd(@Field(1) long watermark) implements Response {}
 
     @Case(8)
     record Owners(

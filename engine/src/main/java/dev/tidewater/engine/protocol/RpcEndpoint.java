@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -69,6 +70,7 @@ public final class RpcEndpoint implements Network.Listener {
     /** Null while some node may not read compressed state. */
     private @Nullable Tasks compressing;
 
+    private BooleanSupplier compressesFiles = () -> false;
     private volatile Optional<JobId> job = Optional.empty();
     private long nextWarningNanos = Long.MIN_VALUE;
     private volatile @Nullable Consumer<Message> eavesdropper;
@@ -99,11 +101,16 @@ public final class RpcEndpoint implements Network.Listener {
     }
 
     /**
-     * For when every node of the job has {@link Feature#COMPRESSED_STATE}. The pieces of files that no event waits for are packed
+     * Has it compress the state that it sends. The pieces of files that no event waits for are packed
      * and unpacked by tasks.
      */
     public void compressState(Optional<Tasks> tasks) {
         compressing = tasks.orElse(null);
+    }
+
+    /** Files go as they lie, unless this says otherwise or their asker does. */
+    public void compressFilesWhile(BooleanSupplier isWorthIt) {
+        compressesFiles = isWorthIt;
     }
 
     /** For when the loop is stuck: from now on, urgent messages are also shown to this as they arrive, on any thread. */
@@ -152,7 +159,8 @@ public final class RpcEndpoint implements Network.Listener {
         Optional<JobId> sender = instance.isEmpty() ? job : Optional.empty();
         network.send(
                 peer, Lane.URGENT, Message.FORMAT.encode(new Message.Call(id, address(), instance, request, sender)));
-        loop.schedule(timeout, () -> onTimeout(id, timeout, request instanceof Request.Fetch ? FETCH_EXTENSIONS : 0));
+        boolean isFetch = request instanceof Request.Fetch || request instanceof Request.FetchBriefs;
+        loop.schedule(timeout, () -> onTimeout(id, timeout, isFetch ? FETCH_EXTENSIONS : 0));
     }
 
     /** Fails the calls that wait for a peer, rather than let each run to its timeout. */
@@ -179,8 +187,8 @@ public final class RpcEndpoint implements Network.Listener {
     /** Empty if the loop had better pack it. Packing a whole history takes about as long as the call that reads it. */
     private static Optional<Tasks.Kind> kindOfTask(Request request, Response response) {
         Optional<Tasks.Kind> kind = switch (request) {
-            case Request.ReadRun read when !read.awaited() -> Optional.of(Tasks.Kind.UPKEEP);
-            case Request.Fetch _ -> Optional.of(Tasks.Kind.LOCAL_WORK);
+            case Request.ReadRun read when !read.awaited() -> Optional.of(Tasks.Kind.COPY);
+            case Request.Fetch _, Request.FetchBriefs _, Request.ReadWorkingSet _ -> Optional.of(Tasks.Kind.LOCAL_WORK);
             default -> Optional.empty();
         };
         return kind.filter(_ -> ReplyCodec.payloadBytesOf(response) >= LARGE_PIECE_BYTES);
@@ -259,7 +267,10 @@ public final class RpcEndpoint implements Network.Listener {
             case Response.Value(ReadAnswer answer) when answer.bytes() > ReadAnswer.SMALL_BYTES -> Lane.BULK;
             default -> Lane.URGENT;
         };
-        boolean compresses = call.request() instanceof Request.OfSource && compressing != null;
+        boolean compresses = compressing != null
+                && (call.request() instanceof Request.ReadRun read
+                        ? read.compressed() || compressesFiles.getAsBoolean()
+                        : call.request() instanceof Request.OfSource);
         perform(
                 kindOfTask(call.request(), response),
                 () -> replies.encode(call.id(), response, compresses),

@@ -14,7 +14,7 @@ import java.time.Duration;
  * @param blockBytes the size of a run's blocks
  * @param transferChunkBytes the size of one piece of a background transfer
  * @param transferBytesPerSecond a fixed rate for a node's background transfer; with 0, the rate follows commit latency
- * @param moveDeadline background transfer never slows below the rate that ends a move in this time
+ * @param moveDeadline the time in which a move aims to end. One that falls behind takes a share of a busy loop
  * @param failureTimeout the silence after which a worker is fenced; other waits are derived from it
  * @param collectionInterval how often the controller collects garbage
  * @param callTimeout how long one call of the job's code may keep the engine's thread, before it counts as hung

@@ -98,6 +98,12 @@ public final class BoundedLateness implements WatermarkRule {
     private long interruptedNanos;
     private long doubtfulInARow;
 
+    /** Null unless the job is to end. */
+    private @Nullable InputEnd end;
+
+    /** Of the record that {@link #after} was last given. */
+    private boolean isPassedOver;
+
     /**
      * @param acceptedTimestamps gives none for a record that the function is sure to reject
      * @param hasDeadLetters if not, a bad record blocks its range, and only a leap is worth the cost of asking the function
@@ -120,6 +126,12 @@ public final class BoundedLateness implements WatermarkRule {
         this.acceptedTimestamps = acceptedTimestamps;
         this.future = future;
         this.leaps = leaps;
+    }
+
+    /** Such a partition never goes idle, since the time of day would close windows that reach past the end. */
+    public BoundedLateness endingAt(Optional<InputEnd> ofJob) {
+        end = ofJob.orElse(null);
+        return this;
     }
 
     @Override
@@ -150,10 +162,15 @@ public final class BoundedLateness implements WatermarkRule {
         if (timestamps.isPaused(records, index)) {
             return HOLD;
         }
-        long millis = timestamps.isWithheld(records, index) ? NONE : timestamps.of(records, index);
+        boolean isWithheld = timestamps.isWithheld(records, index);
+        long millis = isWithheld ? NONE : timestamps.of(records, index);
         if (millis == Timestamps.NOT_YET) {
             return HOLD;
         }
+        // A record that cannot be read moves no watermark, but Kafka's timestamp may still show that it is after the
+        // end.
+        isPassedOver = end != null
+                && end.drops(time.timestamp() == null && !isWithheld ? records.timestamps()[index] : millis);
         if (time.isDoubtful(millis, records.timestamps()[index])) {
             doubtfulInARow++;
             return NONE;
@@ -165,7 +182,18 @@ public final class BoundedLateness implements WatermarkRule {
             return HOLD;
         }
         doubtfulInARow = millis == NONE ? doubtfulInARow : 0;
-        return MixedRecords.isMarked(records, index) ? NONE : behind(millis);
+        long calledFor = MixedRecords.isMarked(records, index) ? NONE : behind(millis);
+        return end == null ? calledFor : end.cap(calledFor);
+    }
+
+    @Override
+    public boolean isEvent(Records records, int index) {
+        return !isPassedOver;
+    }
+
+    @Override
+    public long atEndOfJob(long readOffset) {
+        return end == null ? NONE : end.watermarkAt(readOffset);
     }
 
     @Override
@@ -198,6 +226,9 @@ public final class BoundedLateness implements WatermarkRule {
 
     @Override
     public long atEnd(long askedMillis, long answeredNanos) {
+        if (end != null) {
+            return NONE;
+        }
         if (inheritedWatermark != NONE && askedMillis >= EventTime.FIRST_REAL_MILLIS) {
             // A new owner has not seen what became of the last, which an outage of Kafka may have ended.
             if (inheritedWatermark < behind(askedMillis - FRESH_MILLIS)) {

@@ -165,6 +165,11 @@ public final class Envelope {
         return headerBytes(records.data(), records.valueStarts()[index], records.valueLengths()[index]);
     }
 
+    /** Whether it has only a timestamp and the job's value. */
+    public static boolean isPlainEvent(byte[] value) {
+        return value[0] == EVENT;
+    }
+
     public static int headerBytes(byte[] value) {
         return headerBytes(value, 0, value.length);
     }

@@ -12,10 +12,11 @@ import java.util.function.Predicate;
  */
 public record PartialAggregate(String state, byte[] bytes) {
     /** One of abandoned state goes the way of that state. One of unknown state is from newer code, which the range must wait for. */
-    public void mergeInto(Stage<?, ?> stage, Context context, Predicate<String> isAbandoned) {
+    public <K> void mergeInto(Stage<K, ?> stage, K key, Context context, Predicate<String> isAbandoned)
+            throws Exception {
         Combiner<?, ?> combiner = stage.combiner();
         if (combiner != null && combiner.stateName().equals(state)) {
-            combiner.merge(bytes, context);
+            stage.merge(key, bytes, context);
         } else if (!isAbandoned.test(state)) {
             throw new IllegalStateException("another version of the job has combined records for the state '" + state
                     + "', which this one lacks. The range goes on once an upgrade reaches it. If this version is the newer,"

@@ -32,6 +32,9 @@ public final class ProgressClock {
     private long aheadOfWallMillis;
     private long leapMillis = Long.MIN_VALUE;
 
+    /** Whether anything but a tick has made it leap. */
+    private boolean hasBeenToldOfALeap;
+
     public ProgressClock(LongSupplier wallMillis, LongSupplier nanos) {
         this.wallMillis = () -> Math.min(wallMillis.getAsLong(), MAX_MILLIS / 4);
         this.nanos = nanos;
@@ -67,6 +70,11 @@ public final class ProgressClock {
         return nowMillis() > earliestMillis();
     }
 
+    /** Whether that leap is long. A short one can come of a mere pause between its looks at the two clocks. */
+    public boolean hasLeaptFar() {
+        return nowMillis() > earliestMillis() + LEAP_MILLIS;
+    }
+
     /** Whether a time is from before its last long leap, and so may be the present on a node that has not followed yet. */
     public boolean precedesLeap(long millis) {
         return millis < leapMillis;
@@ -77,7 +85,7 @@ public final class ProgressClock {
      * nodes may have been down since. It then goes well past the time, so that no later one that was used before is used again.
      */
     public void observeStored(long millis) {
-        boolean mayBeOld = leapMillis == Long.MIN_VALUE && millis > nowMillis() + LEAP_MILLIS;
+        boolean mayBeOld = !hasBeenToldOfALeap && millis > nowMillis() + LEAP_MILLIS;
         observe(millis);
         if (mayBeOld) {
             observe(earliestMillis() + RESTART_GAP_MILLIS);
@@ -86,6 +94,13 @@ public final class ProgressClock {
 
     /** Tells of a time that some node's clock has shown. */
     public void observe(long millis) {
+        long lastLeapMillis = leapMillis;
+        observeTick(millis);
+        hasBeenToldOfALeap |= leapMillis != lastLeapMillis;
+    }
+
+    /** The same for a tick's time. An idle job writes none, so later times may have been used since. */
+    public void observeTick(long millis) {
         if (millis > earliestMillis() && millis < MAX_MILLIS) {
             leapMillis = millis > earliestMillis() + LEAP_MILLIS ? millis : leapMillis;
             setMillis = millis;

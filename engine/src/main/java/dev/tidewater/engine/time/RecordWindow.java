@@ -10,7 +10,7 @@ import dev.tidewater.engine.storage.checkpoint.TableCut;
  *
  * @param afterMillis Kafka had not acknowledged the record by this time. It is {@link WatermarkRule#NONE} if nothing is known
  * @param byMillis Kafka had the record at this time
- * @param isGap whether nobody saw the record arrive to within {@link SourceTime#PROMPT_MILLIS}
+ * @param isGap whether nobody saw the record arrive, or the tables as they were then, to within {@link SourceTime#PROMPT_MILLIS}
  * @param cutBefore has only changes that Kafka had before it acknowledged the record
  * @param cut has every change that Kafka had acknowledged when it took the record. Outside a gap it has none from after the window
  * @param troubleMillis if the window is from ticks, when a controller had last found that Kafka did not answer; or {@link WatermarkRule#NONE}
@@ -20,5 +20,17 @@ public record RecordWindow(
     /** As a range has seen it by itself. */
     public RecordWindow(long afterMillis, long byMillis, boolean isGap, TableCut cutBefore, TableCut cut) {
         this(afterMillis, byMillis, isGap, cutBefore, cut, WatermarkRule.NONE);
+    }
+
+    /**
+     * Takes the tables that the cut lacks from one that was found later. Nobody saw which version of those the record came to, so for them the
+     * window is a gap that ends there.
+     */
+    public RecordWindow endingBy(TableCut later) {
+        TableCut whole = cut.orElse(later);
+        return whole.equals(cut)
+                ? this
+                : new RecordWindow(
+                        afterMillis, byMillis, true, isGap ? cutBefore : cut.orElse(cutBefore), whole, troubleMillis);
     }
 }

@@ -49,6 +49,11 @@ public interface WatermarkRule {
         return NONE;
     }
 
+    /** A watermark that holds once the range has read up to an offset, since the job reads nothing from there on. */
+    default long atEndOfJob(long readOffset) {
+        return NONE;
+    }
+
     /** Whether the partition is quiet, and the clock moves its watermark if that lasts. */
     default boolean isGoingIdle() {
         return false;

@@ -60,10 +60,9 @@ final class ConnectionWarmupHandler {
 
     /** An output that is keyed and partitioned like the input has the same number. For any other, this finds its leaders. */
     private Stream<Partition> partitionsOf(Range range) {
-        Partition input = layout.locate(range.partition());
+        int index = layout.ids().indexOf(range.partition());
         return Stream.concat(
-                Stream.of(input),
-                layout.outputs().stream()
-                        .map(output -> new Partition(output.name(), input.index() % output.partitions())));
+                Stream.of(layout.locate(range.partition())),
+                layout.outputs().stream().map(output -> new Partition(output.name(), index % output.partitions())));
     }
 }

@@ -95,6 +95,16 @@ final class DiskWatch implements Disk {
     }
 
     @Override
+    public void willRead(String name, long position, int length) {
+        disk.willRead(name, position, length);
+    }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        return disk.readIfCached(name, position, length);
+    }
+
+    @Override
     public void write(String name, long position, byte[] bytes, int length) throws IOException {
         try {
             disk.write(name, position, bytes, length);
@@ -102,6 +112,11 @@ final class DiskWatch implements Disk {
             refusedBytes.accumulateAndGet(Math.clamp(position + length, 1, MAX_PROBE_BYTES), Math::max);
             throw e;
         }
+    }
+
+    @Override
+    public void onCopied(String name, long end) throws IOException {
+        disk.onCopied(name, end);
     }
 
     @Override

@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * Tells when a worker that has been asked to stop has handed over all that only it has: its ranges, their recent changes and their working
- * sets. What is left are files, which take minutes to send, and which the new owners can read from the store as well.
+ * sets. What is left are files, which take minutes to send, and which the new owners can read from the store as well. But it stays while it
+ * has time and their events still fetch from it. See journal/decisions/a-drain-that-stays.md.
  */
 final class EarlyExit {
     private final TermContext context;
@@ -38,9 +39,9 @@ final class EarlyExit {
     }
 
     /** Runs the action only if the store answers now, and has every file. */
-    void ifPossible(Runnable exit) {
+    void ifPossible(boolean hasTimeLeft, Runnable exit) {
         Loop loop = context.ports().loop();
-        if (loop.nanos() < nextCheckNanos || !hasOnlyFilesLeft()) {
+        if (loop.nanos() < nextCheckNanos || (hasTimeLeft && source.isEndingMisses()) || !hasOnlyFilesLeft()) {
             return;
         }
         nextCheckNanos = Long.MAX_VALUE;

@@ -13,7 +13,7 @@ public final class GracefulShutdown {
     /** Several times what a standby controller needs to take over. */
     private static final int TIMEOUTS_WITHOUT_CONTROLLER = 10;
 
-    /** A peer is far quicker than the store, so it serves its files for this long. A spot machine gets 30 s of notice or more. */
+    /** A peer is far quicker than the store, so it serves its files for at least this long. A spot machine gets 30 s of notice or more. */
     private static final Duration MAX_TIME_TO_SERVE = Duration.ofSeconds(15);
 
     private static final int TIMEOUTS_TO_SERVE = 10;
@@ -67,7 +67,7 @@ public final class GracefulShutdown {
                     MAX_TIME_TO_SERVE.toNanos(),
                     TIMEOUTS_TO_SERVE * settings.failureTimeout().toNanos());
             if (loop.nanos() - startNanos >= serveNanos) {
-                earlyExit.ifPossible(() -> giveUp(Outcome.DRAINED));
+                earlyExit.ifPossible(deadlineNanos - loop.nanos() > serveNanos, () -> giveUp(Outcome.DRAINED));
             }
             loop.schedule(settings.tickInterval(), this::watch);
         }

@@ -140,6 +140,7 @@ final class HeartbeatBuilder {
                 behindMillis(),
                 sampler.latency(),
                 sampler.commitLatency(),
+                sampler.stages(),
                 termContext.counters().committedMetrics.copy());
     }
 
@@ -225,7 +226,7 @@ final class HeartbeatBuilder {
     }
 
     private List<Integer> leftoverFiles() {
-        return ranges.isEmpty() && termContext.features().has(Feature.LEFTOVER_FILES)
+        return ranges.isEmpty()
                 ? termContext.localFiles().leftovers().stream()
                         .map(Report::hashOfFile)
                         .toList()
@@ -234,7 +235,6 @@ final class HeartbeatBuilder {
 
     private List<Demand> demands() {
         return ranges.stream()
-                .filter(_ -> termContext.features().has(Feature.DEMAND))
                 .flatMap(range ->
                         range.whileOpen().flatMap(open -> open.reporter().demand()).stream())
                 .toList();

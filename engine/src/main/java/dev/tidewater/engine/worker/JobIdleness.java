@@ -30,13 +30,15 @@ final class JobIdleness {
     private long activeNanos;
     private Optional<Long> heard = Optional.empty();
 
-    JobIdleness(TermContext context, Collection<RangeTask> ranges, ControllerLink link) {
+    /** @param isToEnd if so it is never idle, since its end waits for the last marks */
+    JobIdleness(TermContext context, Collection<RangeTask> ranges, ControllerLink link, boolean isToEnd) {
         this.loop = context.ports().loop();
         this.counters = context.counters();
         this.ranges = ranges;
         this.link = link;
-        this.idleAfterNanos =
-                TIMEOUTS_UNTIL_IDLE * context.settings().failureTimeout().toNanos();
+        this.idleAfterNanos = isToEnd
+                ? Long.MAX_VALUE
+                : TIMEOUTS_UNTIL_IDLE * context.settings().failureTimeout().toNanos();
         this.activeNanos = loop.nanos();
     }
 

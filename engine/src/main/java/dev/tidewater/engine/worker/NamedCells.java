@@ -1,7 +1,6 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Stage;
-import dev.tidewater.api.Timer;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.protocol.Selection;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -22,11 +21,10 @@ final class NamedCells {
                 : call.objectionToUsing(cells.state());
     }
 
-    /** The time by which the state expires, if it does. */
-    static Optional<Timer.Domain> expiryOf(Stage<?, ?> stage, Selection cells) {
+    /** How the state expires, if it does. */
+    static Optional<StoredExpiry> expiryOf(Stage<?, ?> stage, Selection cells) {
         return StoredExpiry.of(stage).values().stream()
                 .filter(expiry -> expiry.isStoredAs(cells.state()))
-                .map(StoredExpiry::domain)
                 .findFirst();
     }
 

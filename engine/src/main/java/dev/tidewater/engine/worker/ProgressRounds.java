@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker;
 
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.SourceTime;
@@ -8,6 +9,7 @@ import dev.tidewater.engine.worker.join.ConfirmedEnds;
 import dev.tidewater.engine.worker.join.Joins;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
+import dev.tidewater.engine.worker.ticks.ClockFollower;
 import java.time.Duration;
 import java.util.Collection;
 
@@ -40,6 +42,8 @@ final class ProgressRounds {
     private final Collection<RangeTask> ranges;
     private final ControllerLink link;
     private final JobIdleness idleness;
+    private final ClockFollower follower;
+    private long nextFollowNanos = Long.MIN_VALUE;
     private long wishNanos;
     private long announcedNanos;
     private long wantedUntilNanos;
@@ -48,7 +52,13 @@ final class ProgressRounds {
     private long lastWantedNanos;
     private long nextRoundNanos = Long.MAX_VALUE;
 
-    ProgressRounds(TaskContext context, Collection<RangeTask> ranges, ControllerLink link, JobIdleness idleness) {
+    ProgressRounds(
+            TaskContext context,
+            Collection<RangeTask> ranges,
+            ControllerLink link,
+            JobIdleness idleness,
+            ClockFollower follower) {
+        this.follower = follower;
         this.idleness = idleness;
         this.context = context;
         this.joins = context.stages().joins();
@@ -77,6 +87,7 @@ final class ProgressRounds {
             pauseNanos = IDLE_ROUND_NANOS;
         }
         isRoundOwed = !isIdle(now);
+        followTicksIfUntold(now);
         scheduleRound(Math.max(now + CLOCK_STEP_NANOS, lastRoundNanos + pauseNanos), now);
     }
 
@@ -88,6 +99,15 @@ final class ProgressRounds {
                     loop.nanos() + Duration.ofMillis(wish.forMillis()).toNanos());
             isRoundOwed = true;
             step();
+        }
+    }
+
+    /** The leader tells the time only while some worker wants progress. */
+    private void followTicksIfUntold(long now) {
+        boolean isTold = now < wantedUntilNanos && link.hearsLeader();
+        if (!isTold && now >= nextFollowNanos && joins.areAligned() && joins.has(Feature.TICKS)) {
+            nextFollowNanos = now + IDLE_ROUND_NANOS;
+            follower.catchUp();
         }
     }
 

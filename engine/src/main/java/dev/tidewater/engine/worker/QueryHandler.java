@@ -108,11 +108,7 @@ final class QueryHandler {
                 .named(read.stage())
                 .map(call -> call.partitionOf(read.key()))
                 .orElse(-1);
-        int hash = Keys.hash(read.key());
-        Optional<RangeProcessor> owner = ranges.stream()
-                .filter(range -> range.range().contains(partition, hash))
-                .flatMap(range -> range.whileOpen().stream())
-                .findFirst();
+        Optional<RangeProcessor> owner = RangeTask.ownerAmong(ranges, partition, Keys.hash(read.key()));
         if (owner.isEmpty()) {
             decline(reading, "the key's range is changing hands");
         } else if (waiting >= MAX_WAITING
@@ -200,7 +196,7 @@ final class QueryHandler {
 
     private static CellFilter livingIn(Stage<?, ?> stage, Selection cells, long nowMillis, long watermark) {
         return NamedCells.expiryOf(stage, cells)
-                .map(domain -> domain == Timer.Domain.EVENT_TIME ? watermark : nowMillis)
+                .map(expiry -> expiry.hidesThrough(expiry.domain() == Timer.Domain.EVENT_TIME ? watermark : nowMillis))
                 .<CellFilter>map(millis -> (bytes, start, length) -> NamedCells.outlives(millis, bytes, start, length))
                 .orElse(CellFilter.ALL);
     }

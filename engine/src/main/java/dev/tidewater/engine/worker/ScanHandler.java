@@ -2,6 +2,7 @@ package dev.tidewater.engine.worker;
 
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Result;
@@ -116,14 +117,14 @@ final class ScanHandler {
     }
 
     private static StateScan.Filter livingIn(Stage<?, ?> stage, Selection cells, long nowMillis, RangeProcessor owner) {
-        Optional<Timer.Domain> domain = NamedCells.expiryOf(stage, cells);
-        if (domain.isEmpty()) {
+        StoredExpiry expiry = NamedCells.expiryOf(stage, cells).orElse(null);
+        if (expiry == null) {
             return (_, _) -> true;
         }
         IntToLongFunction time =
-                domain.get() == Timer.Domain.EVENT_TIME ? owner.marks().committedWatermarks() : _ -> nowMillis;
-        return (hash, cell) ->
-                NamedCells.outlives(time.applyAsLong(hash), cell.array(), cell.valueStart(), cell.valueLength());
+                expiry.domain() == Timer.Domain.EVENT_TIME ? owner.marks().committedWatermarks() : _ -> nowMillis;
+        return (hash, cell) -> NamedCells.outlives(
+                expiry.hidesThrough(time.applyAsLong(hash)), cell.array(), cell.valueStart(), cell.valueLength());
     }
 
     private void read(RangeProcessor owner, CellPosition from, StateScan.Query query, Consumer<Response> reply) {

@@ -7,6 +7,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.RangeWatermark;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.commit.BatchBudget;
 import dev.tidewater.engine.worker.task.RangeProcessor;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.TaskContext;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Topics on the way to a join get marks of progress in the same way, and those on the way to a job's timers get marks of the
  * senders' input clocks. On the way to a broadcast lookup, a {@link TurnFeed} adds to the watermarks.
  *
- * <p>A later stage's timers wait for the marks, so where there are timers the marks ride on every commit that can afford them.
- * Other topics, and a term that has nothing else to commit, get a round every few commit intervals.
+ * <p>A later stage's timers wait for the watermarks, so where there are timers those ride along with every commit's records. A <em>round</em>
+ * also reaches the quiet partitions, and comes as often as the {@link BatchBudget} allows. Other topics, and a term that has nothing
+ * else to commit, get one every few commit intervals at most. Only marks that events wait for bring a commit forward.
  *
  * <p>A round grows with the square of the partitions. One that is large goes to a few partitions at a time, at a bounded rate.
  * While the {@linkplain JobIdleness job is idle}, rounds that no timer waits for are rare.
@@ -35,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class WatermarkEmitter {
     private static final int COMMITS_PER_ROUND = 4;
 
-    /** Rounds are further apart for wide topics, so that marks cost a worker at most a thousand batches a second in each. */
-    private static final long NANOS_PER_PARTITION = 1_000_000;
+    /** The marks that events wait for cost a worker at most a thousand batches a second in each topic. */
+    private static final long NANOS_PER_URGENT_MARK = 1_000_000;
 
     private static final int MAX_BYTES_AT_ONCE = 256 << 10;
 
@@ -113,6 +115,11 @@ final class WatermarkEmitter {
 
         long nextPartNanos;
 
+        /** What last went along with records, outside a round. */
+        List<RangeWatermark> ridden = List.of();
+
+        long nextRideNanos;
+
         Feed(Kind kind, IntStream senders, JobTopology.Input input, boolean isAwaited, long nowNanos) {
             this.kind = kind;
             senders.forEach(this.senders::set);
@@ -120,6 +127,7 @@ final class WatermarkEmitter {
             this.isAwaited = isAwaited;
             this.sentNanos = nowNanos;
             this.nextPartNanos = nowNanos;
+            this.nextRideNanos = nowNanos;
         }
     }
 
@@ -172,7 +180,7 @@ final class WatermarkEmitter {
         for (Feed feed : feeds) {
             sendAfter(roundNanos(feed), feed, false);
             if ((feed.kind.isWishedFor() || feed.turns != null)
-                    && nanos() - feed.sentNanos >= sealingPauseNanos(feed)
+                    && nanos() - feed.sentNanos >= sealingPauseNanos(feed, true)
                     && (feed.kind.isWishedFor() ? isNews(feed, marksFor(feed)) : hasNewTurns(feed))) {
                 taskContext.committer().commitSoon();
             }
@@ -184,13 +192,43 @@ final class WatermarkEmitter {
         for (Feed feed : feeds) {
             boolean hasNewTurns = hasNewTurns(feed);
             if (feed.isAwaited || hasNewTurns) {
-                sendAfter(sealingPauseNanos(feed), feed, feed.kind.isWishedFor() || hasNewTurns);
+                boolean isUrgent = feed.kind.isWishedFor() || hasNewTurns;
+                sendAfter(sealingPauseNanos(feed, isUrgent), feed, isUrgent);
+            }
+            if (feed.isAwaited && feed.kind == Kind.WATERMARK) {
+                rideAlong(feed);
             }
         }
     }
 
-    private long sealingPauseNanos(Feed feed) {
-        return NANOS_PER_PARTITION * taskContext.draft().countUnwrittenPartitions(feed.input.topic());
+    /** A round follows in any case, so this changes nothing of what the feed counts as sent. */
+    private void rideAlong(Feed feed) {
+        if (feed.sentInCommit == taskContext.draft().number()
+                || nanos() - feed.nextRideNanos < 0
+                || taskContext.draft().countUnwrittenPartitions(feed.input.topic()) == feed.input.usedPartitions()
+                || !taskContext.committer().hasRoom()) {
+            return;
+        }
+        List<RangeWatermark> marks = marksFor(feed);
+        if (marks.isEmpty() || marks.equals(feed.sent) || marks.equals(feed.ridden)) {
+            return;
+        }
+        byte[] record = encode(feed, marks, false);
+        if ((long) record.length * feed.input.usedPartitions() <= MAX_BYTES_AT_ONCE) {
+            int partitions = taskContext.draft().addToWrittenPartitions(feed.input.topic(), record);
+            feed.ridden = marks;
+            feed.nextRideNanos = nanos() + pauseAfter(feed, partitions, record);
+        }
+    }
+
+    private long sealingPauseNanos(Feed feed, boolean isUrgent) {
+        return nanosPerMark(feed, isUrgent) * taskContext.draft().countUnwrittenPartitions(feed.input.topic());
+    }
+
+    private long nanosPerMark(Feed feed, boolean isUrgent) {
+        return isUrgent
+                ? NANOS_PER_URGENT_MARK
+                : taskContext.committer().outputs().budget().nanosPerMark(feed.input.usedPartitions());
     }
 
     /** A reader that has just moved knows nothing, so even watermarks that have not changed are repeated. A join asks for what it lacks. */
@@ -266,21 +304,30 @@ final class WatermarkEmitter {
         return senders;
     }
 
-    private void send(Feed feed, List<RangeWatermark> marks) {
+    private byte[] encode(Feed feed, List<RangeWatermark> marks, boolean beginsRound) {
         TurnFeed turns = turnsOf(feed);
-        byte[] record = turns == null ? feed.kind.encode(marks) : turns.encode(marks, feed.nextPartition == 0);
-        int partitions = feed.input.partitions();
+        return turns == null ? feed.kind.encode(marks) : turns.encode(marks, beginsRound);
+    }
+
+    private void send(Feed feed, List<RangeWatermark> marks) {
+        if (feed.kind.isWishedFor() || hasNewTurns(feed)) {
+            taskContext.committer().commitSoon();
+        } else {
+            taskContext.committer().commitInTime();
+        }
+        TurnFeed turns = turnsOf(feed);
+        byte[] record = encode(feed, marks, feed.nextPartition == 0);
+        int partitions = feed.input.usedPartitions();
         int from = feed.nextPartition;
         int until = Math.min(partitions, from + Math.max(1, MAX_BYTES_AT_ONCE / record.length));
         boolean haveAll = taskContext.draft().addToPartitions(feed.input.topic(), from, until, record);
         if (turns != null && !haveAll) {
             turns.onPartitionLeftOut();
         }
-        taskContext.committer().commitSoon();
         feed.sentInCommit = taskContext.draft().number();
         feed.nextPartition = until % partitions;
-        if (until - from < partitions) {
-            feed.nextPartNanos = nanos() + NANOS_PER_BYTE * (until - from) * record.length;
+        if (until - from < feed.input.partitions()) {
+            feed.nextPartNanos = nanos() + pauseAfter(feed, until - from, record);
         }
         if (turns != null && feed.nextPartition == 0) {
             turns.onRoundEnded();
@@ -291,11 +338,16 @@ final class WatermarkEmitter {
         }
     }
 
+    /** Every reader of a shared log works through each mark, so sharing makes a round no cheaper for them. */
+    private static long pauseAfter(Feed feed, int partitions, byte[] record) {
+        return NANOS_PER_BYTE * partitions * feed.input.logs().mostReaders() * record.length;
+    }
+
     private long roundNanos(Feed feed) {
         return Math.max(
                 COMMITS_PER_ROUND
                         * taskContext.termContext().settings().commitInterval().toNanos(),
-                NANOS_PER_PARTITION * feed.input.partitions());
+                nanosPerMark(feed, feed.kind.isWishedFor()) * feed.input.usedPartitions());
     }
 
     private long nanos() {

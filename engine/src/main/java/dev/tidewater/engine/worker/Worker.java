@@ -270,7 +270,7 @@ public final class Worker {
                 beginLife();
             }
             case DISMISSED -> {
-                LOG.info("Term {} is dismissed: all its state has landed elsewhere", term);
+                LOG.info("Term {} is dismissed: the job no longer needs it", term);
                 exchange.handleWith(new RpcEndpoint.Handler() {});
                 onDismissed.run();
             }

@@ -3,11 +3,12 @@ package dev.tidewater.engine.worker;
 import dev.tidewater.api.Job;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.keyspace.Epoch;
+import dev.tidewater.engine.port.BoundedLog;
 import dev.tidewater.engine.port.Lifetime;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Mend;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Parts;
@@ -109,6 +110,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     private volatile Optional<Epoch> newestEpoch = Optional.empty();
     private boolean stepScheduled;
+    private boolean hasEnded;
     private int firstToRun;
 
     /** As of the last tick. */
@@ -129,7 +131,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.trace = worker.trace();
         trace.beginTerm(
                 first.layout().instance(), code.build(), first.admission().nonce());
-        this.lifetime = new Lifetime(guard.ports());
+        this.lifetime = new Lifetime(bounded(guard.ports(), first.layout()));
         this.ports = lifetime.ports();
 
         this.onGranted = worker.onGranted();
@@ -137,6 +139,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         JobTopology layout = first.layout();
         this.termContext = TermContext.open(ports, settings, layout, first.admission(), exchange);
         this.migration = MigrationContext.open(termContext, topics);
+        exchange.compressFilesWhile(migration.throttle()::compressesFiles);
         this.link = new ControllerLink(termContext, worker.controllers(), this::reports);
         CommitDraft draft = new CommitDraft(job, layout, first.admission().producerId(), termContext.features());
         LatencyLog latencyLog = new LatencyLog(termContext, migration.throttle()::recentBytesPerSecond);
@@ -175,6 +178,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
         BroadcastCopies broadcasts = new BroadcastCopies(job, ports, clock, this::wake);
+        InputOrder order = InputOrder.of(ports, topics, job, layout.instance(), this::wake);
         Stages stages = new Stages(
                 job,
                 code,
@@ -184,7 +188,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 termContext.memory(),
                 clock,
                 broadcasts,
-                InputOrder.of(ports, topics, job, layout.instance(), this::wake),
+                order,
                 draft::maxRecordBytes);
         this.taskContext = new TaskContext(
                 termContext,
@@ -230,9 +234,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 termContext,
                 committer::restatement,
                 () -> ranges.values().stream().anyMatch(range -> range.bytesToMove() > 0));
-        this.idleness = new JobIdleness(termContext, ranges.values(), link);
+        this.idleness = new JobIdleness(
+                termContext, ranges.values(), link, layout.until().isPresent());
         this.marks = new WatermarkEmitter(taskContext, job, layout, ranges.values(), cuts, idleness);
-        this.progressRounds = new ProgressRounds(taskContext, ranges.values(), link, idleness);
+        this.progressRounds = new ProgressRounds(taskContext, ranges.values(), link, idleness, order.follower());
         this.scans = new ScanHandler(taskContext, ranges.values());
         this.reads = new QueryHandler(taskContext, ranges.values());
         this.reports = new HeartbeatBuilder(
@@ -259,6 +264,12 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         parts.onTick(waiver::tick);
         parts.onTick(() -> termContext.localFiles().cache().tick(this::openLayers));
         parts.onTick(() -> workingSets.tick(bytesToMove > 0));
+    }
+
+    private static Ports bounded(Ports ports, JobTopology layout) {
+        return layout.until().isEmpty()
+                ? ports
+                : ports.withLog(new BoundedLog(ports.log(), ports.loop()).endingAt(layout.endsByTopic()));
     }
 
     /** @param leftovers the runs that earlier terms left on the disk */
@@ -361,6 +372,8 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.BeforeMove beforeMove -> greetings.serve(beforeMove, reply);
             case Request.Read read -> reads.serve(read, reply);
             case Request.ScanStep step -> scans.serve(step, reply);
+            case Request.MakeMend(Mend mend) -> new MendHandler(taskContext, ranges.values()).serve(mend, reply);
+            case Request.CheckEnd check -> new EndHandler(taskContext, ranges).serve(check, reply);
             case Request.Cut cut -> cuts.serve(cut, reply);
             case Request.Resume resume -> reply.accept(cuts.resume(resume));
             case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));
@@ -420,14 +433,12 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             end(Ending.DISMISSED);
             return;
         }
-        termContext.features().raiseTo(assignment.layout().featureLevel());
-        if (termContext.features().has(Feature.ZSTD)) {
-            ports.log().allowZstd();
+        if (assignment.layout().hasEnded()) {
+            quit(() -> end(Ending.DISMISSED));
         }
-        termContext
-                .exchange()
-                .compressState(Optional.of(ports.tasks())
-                        .filter(_ -> termContext.features().has(Feature.COMPRESSED_STATE)));
+        termContext.features().raiseTo(assignment.layout().featureLevel());
+
+        termContext.exchange().compressState(Optional.of(ports.tasks()));
         taskContext.skips().update(assignment.remedies(), assignment.hungCalls());
         taskContext.draft().combined().stopFor(assignment.abandonedWindows());
         taskContext.services().fences().onNews(assignment.sinceFenceMillis());
@@ -551,6 +562,10 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     }
 
     private void end(Ending ending) {
+        if (hasEnded) {
+            return;
+        }
+        hasEnded = true;
         termContext.localFiles().close();
         ranges.values().forEach(RangeTask::drop);
         partCopies.close();

@@ -36,6 +36,15 @@ final class WorkingSetSaver {
     /** A step takes some milliseconds, which at the usual pause is a fifth of the loop. A busy worker must still save in the end. */
     private static final Duration PAUSE_WHEN_BUSY = Duration.ofMillis(100);
 
+    /** Until a busy worker has saved most of a range's keys, a failover would send their events to the store. */
+    private static final Duration PAUSE_WHEN_BUSY_AND_MOST_ARE_UNSAVED = Duration.ofMillis(25);
+
+    /** Writing and uploading a set takes twice as long as its pass, so the next may begin while so little of the cache's size is on its way. */
+    private static final int UPLOADING_SHARE_OF_CACHE = 64;
+
+    /** A store that hangs must not be given all the threads for upkeep. */
+    private static final int MAX_UPLOADS = 3;
+
     /** A worker cannot always keep up with all its ranges, and then none must wait for ever. */
     private static final Comparator<WorkingSetWatch> URGENCY = Comparator.<WorkingSetWatch, Boolean>comparing(
                     watch -> !watch.isMissing())
@@ -48,7 +57,8 @@ final class WorkingSetSaver {
     private final TermCounters counters;
     private final Map<Epoch, RangeTask> ranges;
     private final Map<Epoch, WorkingSetWatch> watches = new TreeMap<>();
-    private boolean saving;
+    private final Map<Epoch, Long> uploadingBytes = new TreeMap<>();
+    private boolean copying;
     private boolean wasMoving;
 
     WorkingSetSaver(
@@ -81,12 +91,19 @@ final class WorkingSetSaver {
         counters.unsavedKeys = watches.values().stream()
                 .mapToLong(WorkingSetWatch::unsavedKeys)
                 .sum();
-        if (saving || (isMoving && !throttle.hasTimeToSpare())) {
+        long uploading =
+                uploadingBytes.values().stream().mapToLong(Long::longValue).sum();
+        if (copying
+                || uploadingBytes.size() >= MAX_UPLOADS
+                || uploading > settings.cacheBytes() / UPLOADING_SHARE_OF_CACHE
+                || (isMoving && !throttle.hasTimeToSpare())) {
             return;
         }
+        boolean onlyLacking = isMoving || !uploadingBytes.isEmpty();
         watches.entrySet().stream()
                 .filter(next -> next.getValue().isDue(now)
-                        && (!isMoving || next.getValue().isLacking()))
+                        && !uploadingBytes.containsKey(next.getKey())
+                        && (!onlyLacking || next.getValue().isLacking()))
                 .min(Map.Entry.comparingByValue(URGENCY))
                 .ifPresent(
                         next -> new Pass(Objects.requireNonNull(ranges.get(next.getKey())), next.getValue()).start());
@@ -108,7 +125,7 @@ final class WorkingSetSaver {
         }
 
         void start() {
-            saving = true;
+            copying = true;
             watch.onPassBegun(loop.nanos());
             state.lineage().reserveWorkingSet();
             copy(0);
@@ -116,6 +133,7 @@ final class WorkingSetSaver {
 
         private void copy(int position) {
             if (range.whileOpen().isEmpty()) {
+                copying = false;
                 end();
             } else if (position < 0 || bytes > settings.cacheBytes() / 2) {
                 committer.afterNextCommit(this::save);
@@ -134,11 +152,22 @@ final class WorkingSetSaver {
                 sections.add(section.toArray());
                 keys += found.size();
                 bytes += section.size();
-                loop.schedule(throttle.hasTimeToSpare() && !wasMoving ? PAUSE : PAUSE_WHEN_BUSY, () -> copy(next));
+                loop.schedule(pause(), () -> copy(next));
             }
         }
 
+        private Duration pause() {
+            if (wasMoving) {
+                return PAUSE_WHEN_BUSY;
+            } else if (throttle.hasTimeToSpare()) {
+                return PAUSE;
+            }
+            return watch.lacksMostKeys() ? PAUSE_WHEN_BUSY_AND_MOST_ARE_UNSAVED : PAUSE_WHEN_BUSY;
+        }
+
         private void save() {
+            copying = false;
+            uploadingBytes.put(range.epoch(), bytes);
             boolean isWorthSaving = watch.isWorthSaving(bytes);
             state.upkeep().saveWorkingSet(isWorthSaving ? sections : List.of(), () -> {
                 watch.onPassEnded(keys, bytes, isWorthSaving);
@@ -148,7 +177,7 @@ final class WorkingSetSaver {
 
         private void end() {
             state.lineage().releaseWorkingSet();
-            saving = false;
+            uploadingBytes.remove(range.epoch());
         }
     }
 

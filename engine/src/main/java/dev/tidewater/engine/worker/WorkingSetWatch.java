@@ -54,6 +54,10 @@ final class WorkingSetWatch {
         return isMissing() || unsavedKeys() * LOADED_SHARE_WHEN_STALE > last.keys();
     }
 
+    boolean lacksMostKeys() {
+        return unsavedKeys() > last.keys();
+    }
+
     /** The keys that have come into memory since its file was begun. */
     long unsavedKeys() {
         boolean isNeeded = (last.isWorthSaving() || last.keys() == 0) && hasManyEntries();

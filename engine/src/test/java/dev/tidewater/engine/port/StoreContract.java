@@ -36,6 +36,20 @@ public abstract class StoreContract {
     }
 
     @Test
+    void aDownloadPutsAStretchAtItsPlaceInTheLocalFile() throws IOException {
+        byte[] bytes = upload("run", 400_000);
+        Disk other = new MemoryDisk();
+
+        store.download("run", 1000, 300_000, other);
+
+        assertThat(other.read("run", 0, 1000)).containsOnly(0);
+        assertThat(other.read("run", 1000, 300_000)).isEqualTo(Arrays.copyOfRange(bytes, 1000, 301_000));
+        assertThatIOException().isThrownBy(() -> other.read("run", 301_000, 1));
+        assertThatIOException().isThrownBy(() -> store.download("run", 399_999, 2, other));
+        assertThatIOException().isThrownBy(() -> store.download("missing", 0, 1, other));
+    }
+
+    @Test
     void aLargeObjectArrivesIntact() throws IOException {
         byte[] bytes = upload("large", (40 << 20) + 17);
         assertThat(Arrays.equals(store.read("large", 0, bytes.length), bytes)).isTrue();

@@ -42,7 +42,7 @@ class RpcEndpointTest implements Network, Tasks {
 
     @Test
     void aPieceThatNoEventWaitsForIsPackedAndUnpackedByTasks() throws IOException {
-        askForThePiece(false);
+        askForThePiece(false, true);
         assertThat(sentSizes).hasSize(1);
 
         tasks.remove().run();
@@ -55,9 +55,20 @@ class RpcEndpointTest implements Network, Tasks {
 
     @Test
     void aPieceThatEventsWaitForWaitsBehindNoTask() {
-        askForThePiece(true);
+        askForThePiece(true, true);
 
         assertThat(received).containsExactly(PIECE);
+    }
+
+    @Test
+    void aFileGoesAsItLiesUnlessEitherLinkIsNarrow() {
+        askForThePiece(true, false);
+        assertThat(sentSizes.getLast()).isGreaterThan(PIECE.length);
+
+        endpoint.compressFilesWhile(() -> true);
+        askForThePiece(true, false);
+        assertThat(sentSizes.getLast()).isLessThan(PIECE.length / 2);
+        assertThat(received).containsExactly(PIECE, PIECE);
     }
 
     @Test
@@ -94,13 +105,13 @@ class RpcEndpointTest implements Network, Tasks {
         });
     }
 
-    private void askForThePiece(boolean awaited) {
-        answerWith(new Response.Bytes(PIECE, Optional.empty(), false));
+    private void askForThePiece(boolean awaited, boolean compressed) {
+        answerWith(new Response.Bytes(PIECE, Optional.empty()));
         SstView file = SstView.of(new SstFile("file", PIECE.length, 1, Slice.ALL, ColumnFamily.ENTRIES));
         endpoint.call(
                 address(),
                 "job",
-                new Request.ReadRun(file, 0, PIECE.length, awaited),
+                new Request.ReadRun(file, 0, PIECE.length, awaited, compressed),
                 Response.Bytes.class,
                 Duration.ofSeconds(1),
                 result -> received.add(

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Parameters;
+import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.examples.guide.PageViews.Click;
 import dev.tidewater.examples.guide.PageViews.Views;
 import dev.tidewater.examples.guide.Takings.Ride;
@@ -31,9 +32,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The code in the pages on writing jobs is in this package, and does what they say. */
 class GuideTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
+    private static final long HOUR = Duration.ofHours(1).toMillis();
 
     @ParameterizedTest
-    @ValueSource(strings = {"tutorial.md", "writing-jobs.md", "joins.md", "windows.md", "services.md"})
+    @ValueSource(
+            strings = {
+                "tutorial.md",
+                "writing-jobs.md",
+                "joins.md",
+                "windows.md",
+                "services.md",
+                "mending-a-key.md",
+                "repeats-and-rankings.md",
+                "ending-a-job.md"
+            })
     void everySnippetInThePageIsCompiledHere(String page) throws IOException {
         StringBuilder sources = new StringBuilder();
         sources.append(
@@ -51,6 +63,84 @@ class GuideTest {
 
         assertThat(snippets).isNotEmpty();
         assertThat(snippets).filteredOn(snippet -> sources.indexOf(snippet) < 0).isEmpty();
+    }
+
+    @Test
+    void reportsAnOrderThatIsNotPaidWithinAnHour() {
+        JobHarness job = JobHarness.start(Everyday::unpaid);
+        job.input("orders", Codecs.STRING, Codecs.STRING)
+                .send("1", "tea", 0)
+                .send("2", "jam", 0)
+                .send("3", "", DAY);
+        job.input("payments", Codecs.STRING, Codecs.STRING)
+                .send("1", "5", 1_000)
+                .send("3", "", DAY);
+
+        assertThat(job.take(Everyday.OUT)).containsExactly(Map.entry("2", "unpaid: jam"));
+    }
+
+    @Test
+    void repricesASubscriptionWhenItsPlanChanges() {
+        JobHarness job = JobHarness.start(Everyday::prices);
+        Input<String, Everyday.Plan> plans = job.input("plans", Codecs.STRING, JsonCodec.of(Everyday.Plan.class));
+        plans.send("gold", new Everyday.Plan(100));
+        job.input("subscriptions", Codecs.STRING, JsonCodec.of(Everyday.Subscription.class))
+                .send("ann", new Everyday.Subscription("gold", 3));
+        plans.send("gold", new Everyday.Plan(250));
+
+        assertThat(job.take(Everyday.PRICES)).containsExactly(Map.entry("ann", 300L), Map.entry("ann", 750L));
+    }
+
+    @Test
+    void ranksEachDaysCustomersWithoutRepeatsAndWithRefunds() {
+        JobHarness job = JobHarness.start(Everyday::dailyTop);
+        job.input("charges", Codecs.STRING, JsonCodec.of(Everyday.Charge.class))
+                .send("ann", new Everyday.Charge("a1", 7), 10)
+                .send("bob", new Everyday.Charge("b1", 5), 20)
+                .send("bob", new Everyday.Charge("b1", 5), 20)
+                .send("ann", new Everyday.Charge("a2", -4), 30);
+
+        assertThat(job.take(Everyday.LEADERS))
+                .extracting(Map.Entry::getValue)
+                .containsExactly("[ann]", "[ann, bob]", "[bob, ann]");
+    }
+
+    @Test
+    void sumsTheSeatsOfAPlan() {
+        JobHarness job = JobHarness.start(Everyday::seats);
+        Input<String, Everyday.Subscription> sold =
+                job.input("subscriptions", Codecs.STRING, JsonCodec.of(Everyday.Subscription.class));
+        job.atOnce(() ->
+                List.of("ann", "bob", "cy").forEach(name -> sold.send(name, new Everyday.Subscription("gold", 3))));
+
+        assertThat(job.take(Everyday.SEATS)).last().isEqualTo(Map.entry("gold", 9L));
+    }
+
+    @Test
+    void ranksTheSubscriptionsOfEachPlan() {
+        JobHarness job = JobHarness.start(Everyday::largest);
+        job.input("subscriptions", Codecs.STRING, JsonCodec.of(Everyday.Subscription.class))
+                .send("ann", new Everyday.Subscription("gold", 3))
+                .send("bob", new Everyday.Subscription("gold", 9))
+                .send("bob", null);
+
+        assertThat(job.take(Everyday.OUT))
+                .extracting(Map.Entry::getValue)
+                .containsExactly("[ann]", "[bob, ann]", "[ann]");
+    }
+
+    @ParameterizedTest
+    @EnumSource(Disruption.class)
+    void publishesAMendedTotalAndCountsOnFromIt(Disruption disruption) {
+        JobHarness job = JobHarness.start(Quotas::job, disruption);
+        Input<String, Long> usage =
+                job.input("usage", Codecs.STRING, Codecs.LONG).send("c7", 1204L);
+        job.mend("usage", "c7", Quotas.TOTAL, 0L);
+        usage.send("c7", 3L);
+
+        assertThat(job.take(Quotas.TOTALS))
+                .extracting(total -> total.getValue())
+                .containsExactly(1204L, 0L, 3L);
     }
 
     @ParameterizedTest
@@ -105,6 +195,16 @@ class GuideTest {
 
         job.advanceTo(3_700_000);
         assertEquals(List.of(Map.entry("north", "150 cents")), job.take(Takings.TAKINGS));
+    }
+
+    @Test
+    void closesTheLastHourAtTheEnd() {
+        JobHarness job = JobHarness.runUntil(Takings::job, HOUR, before -> {
+            before.input("stations", Codecs.STRING, Codecs.STRING).send("s1", "north", 0);
+            before.input("rides", Codecs.STRING, Takings.RIDE).send("bike-1", new Ride("s1", 100, 60_000));
+        });
+
+        assertEquals(List.of(Map.entry("north", "100 cents")), job.take(Takings.TAKINGS));
     }
 
     @ParameterizedTest

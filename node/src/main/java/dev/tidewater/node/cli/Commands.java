@@ -49,6 +49,7 @@ public final class Commands {
             "status",
             "get",
             "scan",
+            "mend",
             "rescale",
             "repartition",
             "skip-record",
@@ -150,6 +151,7 @@ public final class Commands {
             case "status" -> new StatusCommand();
             case "get" -> new GetCommand();
             case "scan" -> new ScanCommand();
+            case "mend" -> new MendCommand();
             case "rescale" -> new RescaleCommand();
             case "repartition" -> new RepartitionCommand();
             case "skip-record" -> new SkipRecordCommand();

@@ -81,9 +81,7 @@ final class ControllerCommand implements Runnable {
                 replicas == null ? OptionalInt.empty() : OptionalInt.of(replicas),
                 scaling.toScaling(),
                 savepoints.toSchedule(),
-                new ControllerLevels(
-                        FeatureLevels.OF_THIS_BUILD,
-                        featureLevel.pin(config.loaded().job())),
+                new ControllerLevels(FeatureLevels.OF_THIS_BUILD, featureLevel.pin()),
                 Optional.of(group).filter(_ -> !"none".equals(consumerGroup)));
     }
 }

@@ -1,7 +1,5 @@
 package dev.tidewater.node.cli;
 
-import dev.tidewater.api.Job;
-import dev.tidewater.engine.protocol.JoinLevel;
 import dev.tidewater.engine.wire.FeatureLevels;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.Optional;
@@ -20,16 +18,18 @@ final class FeatureLevelOption {
                             + " take it back. Default: the highest that all nodes support.")
     private Optional<Integer> level = Optional.empty();
 
-    Optional<Integer> pin(Job job) {
-        if (level.isPresent() && !FeatureLevels.OF_THIS_BUILD.includes(level.get())) {
-            throw new ProblemException(
-                    "--feature-level " + level.get() + ": this build supports " + FeatureLevels.OF_THIS_BUILD);
-        }
-        int lowest = JoinLevel.lowestFor(job);
-        if (level.isPresent() && level.get() < lowest) {
-            throw new ProblemException(
-                    "--feature-level %d: this job has a join, and %s. Give --feature-level %d, or leave the option out"
-                            .formatted(level.get(), JoinLevel.REASON, lowest));
+    Optional<Integer> pin() {
+        return level.map(FeatureLevelOption::checked);
+    }
+
+    static int checked(int level) {
+        FeatureLevels supported = FeatureLevels.OF_THIS_BUILD;
+        if (!supported.includes(level)) {
+            String step = level < supported.min()
+                    ? ". Give --feature-level " + supported.min()
+                            + ", or leave the option out. Either raises the job for good"
+                    : "";
+            throw new ProblemException("--feature-level " + level + ": this build supports " + supported + step);
         }
         return level;
     }

@@ -47,6 +47,11 @@ final class GetCommand implements Runnable {
     @Option(names = "--stale", description = "Accepts a faster answer that may be older than one already seen.")
     private boolean stale;
 
+    // Gives what a mend needs. Off by default, since it adds 29 bytes to each value. Turn it on before a mend. See
+    // journal/decisions/mends.md.
+    @Option(names = "--versions", description = "Adds to each value the version that 'mend' needs.")
+    private boolean showsVersions;
+
     /** The answer is JSON anyway; with this, so is a failure. */
     @Mixin
     Output output;
@@ -55,6 +60,9 @@ final class GetCommand implements Runnable {
     public void run() {
         if (state == null && (from != null || until != null || limit != null)) {
             throw new ProblemException("--from, --until and --limit are for a map or a list; name it with --state");
+        }
+        if (state == null && showsVersions) {
+            throw new ProblemException("a view has no version; name the state with --state");
         }
         System.out.writeBytes(keys.size() == 1 && state == null && stage == null ? view(keys.getFirst()) : results());
         System.out.println();
@@ -75,6 +83,7 @@ final class GetCommand implements Runnable {
                         .with("from", from)
                         .with("until", until)
                         .with("limit", limit)
+                        .with("versions", showsVersions)
                         .with("stale", stale));
     }
 }

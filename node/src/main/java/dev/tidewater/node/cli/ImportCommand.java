@@ -112,9 +112,9 @@ final class ImportCommand implements Runnable {
                     "Where the job is to start reading: earliest, latest, exported (as the files' ranges say), or a file of TOPIC,PARTITION,OFFSET lines. Beside exported, a second --start is for the stages that the files lack.")
     private List<String> starts;
 
-    // Carries an old watermark over, so that closed windows stay closed. Off by default, since every event up to it
-    // is then late. Turn it on when the imported state already holds all events up to that time. No gain was
-    // measured. No journal entry is about it.
+    // Carries an old watermark over, so that closed windows stay closed. Off by default, since every event up to it is
+    // then late. Turn it on when the imported state already holds all events up to that time. No gain was measured. See
+    // journal/decisions/switches-that-are-off.md.
     @Option(
             names = "--watermark",
             paramLabel = "MILLIS",
@@ -367,14 +367,21 @@ final class ImportCommand implements Runnable {
         for (Stage<?, ?> table : tables) {
             System.err.println("Stage " + table.name() + " needs all the rows of its table, which begin at:");
             printOffsets(table.input(), positions.tableStarts().getOrDefault(table.name(), Map.of()));
-            if (!table.needsOnlyLatestRows()) {
+            if (Import.leadsToTables(job, table, _ -> true)) {
+                System.err.println(
+                        "Do not use those if the import brings the rows of a join of tables or a ranking, which would go"
+                                + " back to old versions. Give --start exported, or the offsets at which those rows were saved.");
+            } else if (!table.needsOnlyLatestRows()) {
                 System.err.println("If the import brings those rows, it starts at their end instead:");
                 printOffsets(table.input(), positions.offsets().getOrDefault(table.input(), Map.of()));
             }
         }
         if (id != null) {
             throw new ProblemException(
-                    "--start latest cannot go with --id, since every shard and attempt must start at the same offsets. Put those above in a file, and give that to --start");
+                    "--start latest cannot go with --id, since every shard and attempt must start at the same offsets. Put those above in a file, and give that to --start"
+                            + (tables.stream().anyMatch(table -> Import.leadsToTables(job, table, _ -> true))
+                                    ? ". If the import brings the rows of a join of tables or a ranking, give --start exported instead"
+                                    : ""));
         }
     }
 

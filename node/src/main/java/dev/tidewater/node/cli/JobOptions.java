@@ -134,9 +134,17 @@ final class JobOptions {
     @Option(names = "--start", paramLabel = "[TOPIC=]WHERE", description = START)
     private List<String> starts = List.of();
 
+    // Lets a backfill finish. Off by default, since such a job closes its windows early and cannot be continued. Turn
+    // it on to work through a stretch of history. See journal/decisions/ending-a-job.md.
+    @Option(
+            names = "--until",
+            paramLabel = "[TOPIC=]WHERE",
+            description =
+                    "A new job ends there, and exits: a time such as 2027-02-01T00:00Z, latest, group:NAME or offsets:FILE.")
+    private List<String> until = List.of();
+
     // Lets this code's stages replace the job's. Off by default, since a node with the wrong jar would otherwise change
-    // the
-    // job. Turn it on for the controller and the workers of such an upgrade. See
+    // the job. Turn it on for the controller and the workers of such an upgrade. See
     // journal/decisions/changing-the-graph.md.
     @Option(
             names = "--graph-version",
@@ -185,7 +193,9 @@ final class JobOptions {
                         Optional.of(untried),
                         Optional.of(sameFields),
                         Optional.of(topicsWithOldRows).filter(topics -> !topics.isEmpty()),
-                        StageOptions.of(graphVersion, drops, starts).ifAny())));
+                        StageOptions.of(graphVersion, drops, starts)
+                                .endingAt(until)
+                                .ifAny())));
 
         return choice.withTopicPrefix(names.topicPrefix());
     }

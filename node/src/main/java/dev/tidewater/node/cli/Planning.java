@@ -24,14 +24,14 @@ final class Planning {
 
     private static final Duration DURING_PLAN = Duration.ofMinutes(2);
 
-    // Shows the cost of a plan beforehand. Off by default, since the command is there to move ranges. Turn it on
-    // before a large change. No gain was measured. No journal entry is about it.
+    // Shows the cost of a plan beforehand. Off by default, since the command is there to move ranges. Turn it on before
+    // a large change. No gain was measured. See journal/decisions/switches-that-are-off.md.
     @Option(names = "--dry-run", description = "Shows what would move, and changes nothing.")
     private boolean dryRun;
 
     // Tells the caller when released machines can be switched off. Off by default, since the job needs no waiting
     // caller, and a large move is long. Turn it on in a script whose next step needs the move to be over. No gain was
-    // measured. No journal entry is about it.
+    // measured. See journal/decisions/switches-that-are-off.md.
     @Option(
             names = "--wait",
             description = "Shows progress until the last byte has moved and released workers have exited,"

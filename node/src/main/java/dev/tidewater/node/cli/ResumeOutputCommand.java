@@ -47,8 +47,8 @@ final class ResumeOutputCommand implements Callable<Integer> {
     private boolean adoptPartitions;
 
     // Bounds what a resend or a skip may cost. Off by default, since only the operator knows how many records are too
-    // many. Turn it on in a script, where nobody reads the warning. No gain was measured. No journal entry is about
-    // it.
+    // many. Turn it on in a script, where nobody reads the warning. No gain was measured. See
+    // journal/decisions/switches-that-are-off.md.
     @Option(names = "--max-records", paramLabel = "N", description = "Refuses if more records than this are in doubt.")
     private @Nullable Long maxRecords;
 

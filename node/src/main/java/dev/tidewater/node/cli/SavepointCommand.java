@@ -78,7 +78,7 @@ final class SavepointCommand {
                                     "Stops the job there for good, so that a job which starts from it repeats nothing.")
                     boolean stop,
             // Frees the caller at once. Off by default, since the savepoint may yet fail. Turn it on when something
-            // else watches savepoint list. No gain was measured. No journal entry is about it.
+            // else watches savepoint list. No gain was measured. See journal/decisions/switches-that-are-off.md.
             @Option(names = "--no-wait", description = "Prints its id as soon as it is begun.") boolean noWait,
             @Mixin Output output) {
         RemoteSavepoints savepoints = new RemoteSavepoints(target.job());

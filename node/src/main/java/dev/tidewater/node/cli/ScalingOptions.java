@@ -45,8 +45,7 @@ final class ScalingOptions {
 
     // Sizes the job by how busy its workers are. On a simulated day with an evening peak, an outage and a slow release,
     // it used 1.14 times the worker-hours of a perfect forecast. Off by default, since it needs bounds and something
-    // that
-    // starts machines. Turn it on when the load changes at times that you cannot foresee. See
+    // that starts machines. Turn it on when the load changes at times that you cannot foresee. See
     // journal/decisions/autoscaling.md.
     @Option(
             names = "--autoscale",
@@ -54,6 +53,9 @@ final class ScalingOptions {
             description = "Rescales by load, within these bounds. A schedule then only raises the lower one.")
     private @Nullable String bounds;
 
+    // Keeps a worker's rate under a limit that its busy time does not show. Off by default, since a stated rate goes
+    // stale when the job's code changes. Turn it on if something else bounds a worker, such as a quota. See
+    // journal/bugs/bug-US3-autoscaler-does-harm.md.
     @Option(
             names = "--events-per-worker",
             paramLabel = "N",
@@ -61,8 +63,8 @@ final class ScalingOptions {
     private @Nullable Long eventsPerWorker;
 
     // Lets a scheduler's number of replicas be the job's size. Off by default, since it leaves no warm spare for a
-    // failure. Turn it on where Kubernetes or the like starts and stops the workers. No gain was measured. No journal
-    // entry is about it.
+    // failure. Turn it on where Kubernetes or the like starts and stops the workers. No gain was measured. See
+    // journal/decisions/switches-that-are-off.md.
     @Option(
             names = "--use-all-workers",
             description = "Runs on every warm worker that joins, so that starting or stopping workers is the rescale.")

@@ -47,6 +47,11 @@ final class ScanCommand implements Runnable {
     @Option(names = "--cursor", paramLabel = "NEXT", description = "Goes on where an earlier scan was cut short.")
     private @Nullable String cursor;
 
+    // Gives what a mend needs. Off by default, since it adds 29 bytes to each value. Turn it on before a mend. See
+    // journal/decisions/mends.md.
+    @Option(names = "--versions", description = "Adds to each value the version that 'mend' needs.")
+    private boolean showsVersions;
+
     @Override
     public void run() {
         RemoteJob job = target.job();
@@ -67,6 +72,7 @@ final class ScanCommand implements Runnable {
                 .with("name", state)
                 .with("stage", stage)
                 .with("prefix", prefix)
+                .with("versions", showsVersions)
                 .with("limit", Selection.MAX_CELLS)
                 .with("cursor", position.orElse(null));
         try {

@@ -32,8 +32,7 @@ final class SkipRecordCommand implements Callable<Integer> {
     private boolean force;
 
     // Passes all of a stage's late records with one order. Off by default, since a late record that is no repeat is
-    // lost.
-    // Turn it on when a remedy has made an earlier stage repeat its results. No gain was measured. See
+    // lost. Turn it on when a remedy has made an earlier stage repeat its results. No gain was measured. See
     // journal/bugs/bug-TO2-repeats-behind-the-watermark.md.
     @Option(
             names = "--all-late",

@@ -58,6 +58,8 @@ final class StatusReport {
                                         CallSite.quoted(stage.name()),
                                         stage.partitions()
                                                 + stage.addedPartitions().orElse(0))));
+        status.ending()
+                .ifPresent(ending -> text.append(EndProgress.describe(ending)).append('\n'));
         problems.stream().limit(MAX_PROBLEMS).forEach(problem -> text.append("  ! " + problem + "\n"));
         status.problems().stream()
                 .filter(note -> !problems.contains(note))

@@ -3,7 +3,6 @@ package dev.tidewater.node.cli;
 import dev.tidewater.adapters.kafka.OutputChanges;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.protocol.JoinLevel;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -36,7 +35,7 @@ import picocli.CommandLine.Option;
         footerHeading = "%nExample:%n",
         footer = "  tidewater up --dir /tmp/grid --job metering --workers 5 --spares 3 --unflushed",
         description = {
-            "Starts a cluster on this machine, and returns once its job is running.",
+            "Starts a cluster on this machine, and returns once its job is running, or with --until once it has ended.",
             "Run on a directory again, it starts whatever is not running; options left out stay as they were."
         })
 final class UpCommand implements Runnable {
@@ -125,7 +124,7 @@ final class UpCommand implements Runnable {
         LoadedJob loaded =
                 Jobs.load(job.toChoice().over(before.map(Blueprint::job).orElse(JobChoice.NONE)), directory);
         Job definition = loaded.job();
-        Blueprint blueprint = blueprint(loaded.choice(), definition, before);
+        Blueprint blueprint = blueprint(loaded.choice(), before);
         Overrides.apply(Settings.DEFAULTS, blueprint.settings());
         before.ifPresent(old -> requireSameData(old, blueprint));
         blueprint.security().check(blueprint.bootstrap().isEmpty());
@@ -139,6 +138,13 @@ final class UpCommand implements Runnable {
                 .ifPresent(kafka -> prepareTopics(blueprint.security().accessTo(kafka), loaded, blueprint));
         blueprint.store().ifPresent(Services::requireStore);
         Status status = cluster.up(blueprint, workers != null);
+        if (status.ending().isPresent()) {
+            Status last = cluster.awaitEnd(status, new EndProgress(output.remarks())::show);
+            output.print(
+                    last,
+                    () -> EndProgress.describe(last.ending().orElseThrow()) + "\nKafka: " + last.bootstrap() + "\n");
+            return;
+        }
         output.print(status, () -> describe(status, definition));
     }
 
@@ -187,7 +193,7 @@ final class UpCommand implements Runnable {
         return text.toString();
     }
 
-    private Blueprint blueprint(JobChoice choice, Job definition, Optional<Blueprint> before) {
+    private Blueprint blueprint(JobChoice choice, Optional<Blueprint> before) {
         if (workerHeap != null && !workerHeap.matches("[0-9]+[mMgG]")) {
             throw new ProblemException("--worker-heap " + workerHeap + ": give a size such as 512m or 2g");
         }
@@ -218,9 +224,8 @@ final class UpCommand implements Runnable {
                 given(controllerOptions, before.map(Blueprint::controllerOptions))
                         .orElse(List.of()),
                 featureLevel
-                        .pin(definition)
-                        .or(() -> before.flatMap(Blueprint::featureLevel)
-                                .map(level -> Math.max(level, JoinLevel.lowestFor(definition)))),
+                        .pin()
+                        .or(() -> before.flatMap(Blueprint::featureLevel).map(FeatureLevelOption::checked)),
                 before.map(Blueprint::security).orElse(LocalSecurity.NONE).with(secrets, kafkaConfig));
     }
 

@@ -42,6 +42,9 @@ final class WorkerCommand implements Callable<Integer> {
             description = "The machine that it runs on, such as a pod's node. Default: the host that it advertises.")
     private Optional<String> machine = Optional.empty();
 
+    // Spreads the job over zones, and keeps reads of wide internal topics within one. Off by default, since only the
+    // operator knows the zones. Turn it on wherever workers run in several. See
+    // journal/decisions/the-controllers-thresholds.md.
     @Option(names = "--zone", paramLabel = "NAME", description = "The zone or rack of that machine. Default: none.")
     private Optional<String> zone = Optional.empty();
 

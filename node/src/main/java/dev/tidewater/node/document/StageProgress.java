@@ -79,7 +79,7 @@ public record StageProgress(
                 Optional.of(stage.readFactor()).filter(factor -> factor > 1),
                 Optional.of(true).filter(_ -> stage.allowsOldCounts()),
                 ranges.stream().mapToLong(RangeStatus::eventsPerSecond).sum(),
-                RangeStatus.lagOf(ranges),
+                RangeStatus.lagOf(ranges, stage::firstInLogOf),
                 watermark,
                 watermark.map(millis -> nowMillis - millis),
                 late,

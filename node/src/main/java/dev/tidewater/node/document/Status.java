@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param workers all that are not spares
  * @param unowned the ranges that no worker has now
  * @param hotKeys the hottest first; absent from a node of a release that named none
+ * @param ending present if the job was started with {@code --until}
  */
 public record Status(
         String job,
@@ -43,7 +44,8 @@ public record Status(
         List<Worker> spares,
         List<Range> unowned,
         Optional<Features> features,
-        Optional<List<HotKey>> hotKeys) {
+        Optional<List<HotKey>> hotKeys,
+        Optional<Ending> ending) {
 
     private static final Comparator<Worker> W2_BEFORE_W10 =
             Comparator.comparingInt((Worker worker) -> worker.id().length()).thenComparing(Worker::id);
@@ -77,11 +79,16 @@ public record Status(
                 Optional.of(status.hotKeys().stream()
                         .map(hot ->
                                 new HotKey(Vitals.textOf(hot.key()), hot.range().toString(), hot.eventsPerSecond()))
-                        .toList()));
+                        .toList()),
+                Ending.of(status));
     }
 
     public List<Worker> workersAndSpares() {
         return Stream.concat(workers.stream(), spares.stream()).toList();
+    }
+
+    public boolean hasEnded() {
+        return ending.filter(Ending::ended).isPresent();
     }
 
     public long activeWorkers() {
@@ -112,7 +119,8 @@ public record Status(
                 spares,
                 unowned,
                 features,
-                hotKeys);
+                hotKeys,
+                ending);
     }
 
     private static String lowerCase(Enum<?> value) {

@@ -176,6 +176,9 @@ public final class Drill {
             if (storeIsS3) {
                 StoreDrill.run(directory.resolve("uploads"), this::isRunning);
             }
+            if (!onlyFailsOver) {
+                RestoreDrill.run(directory.resolve("restore"), this::isRunning);
+            }
             storeIsWarm = true;
             String why = awaitReasonToEnd();
             LOG.atLevel(isRoutine ? Level.DEBUG : Level.INFO)

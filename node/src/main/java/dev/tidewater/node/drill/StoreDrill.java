@@ -29,6 +29,7 @@ final class StoreDrill {
                 store.upload(OBJECT, disk, OBJECT_BYTES);
                 for (int read = 0; read < READS_PER_ROUND; read++) {
                     store.read(OBJECT, (long) read * READ_BYTES, READ_BYTES);
+                    store.download(OBJECT, (long) read * READ_BYTES, READ_BYTES, disk);
                 }
             }
         }

@@ -5,6 +5,7 @@ import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.engine.protocol.Mend;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
@@ -102,6 +103,11 @@ final class LoopAccess implements JobAccess, EngineAccess {
     @Override
     public Result<Scan.Page> scan(Scan scan, Scan.Cursor from) {
         return ask(then -> client.scan(scan, from, then));
+    }
+
+    @Override
+    public Result<Mend.Answer> mend(Mend mend) {
+        return ask(then -> client.mend(mend, then));
     }
 
     @Override

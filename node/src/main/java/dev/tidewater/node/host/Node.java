@@ -29,6 +29,7 @@ import dev.tidewater.engine.storage.schema.KeyLayouts;
 import dev.tidewater.engine.wire.UnsupportedFormatException;
 import dev.tidewater.engine.worker.CallWatch;
 import dev.tidewater.engine.worker.Worker;
+import dev.tidewater.engine.worker.call.CallTrace;
 import dev.tidewater.node.console.Console;
 import dev.tidewater.node.drill.FailoverDrill;
 import dev.tidewater.node.drill.InputSampler;
@@ -47,6 +48,7 @@ import dev.tidewater.node.state.SavepointRoutes;
 import dev.tidewater.node.state.StateRoutes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -69,6 +71,8 @@ import org.slf4j.LoggerFactory;
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final int EXIT_CRASHED = 70;
+    private static final byte[] HEAP_IS_FULL =
+            "tidewater: this node crashed: java.lang.OutOfMemoryError\n".getBytes(StandardCharsets.US_ASCII);
 
     private final Defences defences;
     private final ObjectStore store;
@@ -77,7 +81,10 @@ public final class Node {
     private final Monitor monitor;
     private final Shutdown shutdown = Shutdown.install();
     private final CompletableFuture<Boolean> dismissed = new CompletableFuture<>();
+
+    /** Tells the next process that this one was not killed. It must allocate nothing. */
     private final Runnable onOutOfMemory;
+
     private final TaskPools tasks;
 
     /** Changes once at most, before the engine starts: see {@link #followKeyLayouts}. */
@@ -115,7 +122,8 @@ public final class Node {
             throws IOException {
         WorkerDirectory.requireApart(directory, config.store());
         try (WorkerDirectory disk = WorkerDirectory.take(directory, diskBytes)) {
-            Node node = new Node(config, Optional.of(directory), disk::markOutOfMemory);
+            ByteBuffer lastCall = disk.mapLastCall();
+            Node node = new Node(config, Optional.of(directory), new CallTrace(lastCall)::markExhausted);
             node.followKeyLayouts(Optional.empty());
             Optional<WarmUp> drill = warmUp.isZero()
                     ? Optional.empty()
@@ -125,11 +133,11 @@ public final class Node {
                             node.defences.peers(),
                             directory.resolve(WorkerDirectory.WARM_UP),
                             warmUp));
-            node.work(name, directory, disk, drill, drainTimeout, awaitOutputs);
+            node.work(name, directory, disk, lastCall, drill, drainTimeout, awaitOutputs);
         }
     }
 
-    /** Never returns. */
+    /** Returns only if the job was started with an end, and has reached it. */
     public static void runController(
             NodeConfig config,
             Optional<Integer> partitionsOfNewTopics,
@@ -161,6 +169,7 @@ public final class Node {
             WorkerName name,
             Path directory,
             WorkerDirectory disk,
+            ByteBuffer lastCall,
             Optional<WarmUp> drill,
             Duration drainTimeout,
             boolean awaitOutputs) {
@@ -175,6 +184,7 @@ public final class Node {
         }
         KafkaLog log = Services.openLog(config, loop);
         log.readNearby(config.loaded().topics(), config.job());
+        name.zone().ifPresent(zone -> log.readSharedLogsIn(zone, config.loaded().topics(), config.job()));
         Ports ports = ports(log, network, disk);
         String id = name.id();
         WorkerInfo info = new WorkerInfo(
@@ -191,7 +201,6 @@ public final class Node {
             LowPriority.forJvmBackgroundWork();
             EarlyCollections.start(loop);
         });
-        ByteBuffer lastCall = disk.mapLastCall();
         BooleanSupplier warm = () -> drill.map(WarmUp::isWarm).orElse(true);
         run(() -> warm.getAsBoolean() && monitor.hasJoined(), () -> {
             Worker worker = Worker.start(
@@ -257,7 +266,8 @@ public final class Node {
                 config.loaded().build(),
                 stages.graphVersion(),
                 KeyLayouts.withFronts(stages.drops()),
-                stages.startsFor(config.job(), config.kafka()));
+                stages.startsFor(config.job(), config.kafka()),
+                stages.endFor(config.job(), config.kafka()));
         Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
         if (followKeyLayouts(Optional.of(levels.wanted()))) {
             Services.prepareTopics(config, partitionsOfNewTopics, replicas, api::waitsFor);
@@ -297,11 +307,13 @@ public final class Node {
                     .following(orders);
             new Watchdog(Thread.currentThread(), monitor::stall, Optional::empty, (_, _) -> {}).start();
             controller.whenVetted(couldLead::set);
-            monitor.watchController(controller::observe);
+            controller.whenEnded(() -> dismissed.complete(true));
+            monitor.watchController(controller::observe, controller::lastSavedMillis);
             consumerGroup.ifPresent(group -> OffsetMirror.start(
                     config.kafka(), group, loop, () -> controller.observe(0).map(Observation::status)));
             return controller.client();
         });
+        LOG.info("Job {} has ended, and this controller exits", config.jobName());
     }
 
     private Optional<Origin> origin() {
@@ -384,10 +396,15 @@ public final class Node {
         }
     }
 
-    /** Nothing that is committed depends on this process, so it is safer dead than in a state that nobody foresaw. */
+    /**
+     * Nothing that is committed depends on this process, so it is safer dead than in a state that nobody foresaw.
+     *
+     * <p>The JVM runs the launcher's hook only for the first thread that finds the heap full. Another may come here, and halt before that.
+     */
     private void crash(Throwable failure) {
-        boolean isRefusal = failure instanceof UnsupportedFormatException;
+        boolean isRefusal = false;
         try {
+            isRefusal = failure instanceof UnsupportedFormatException;
             if (failure instanceof OutOfMemoryError) {
                 onOutOfMemory.run();
             }
@@ -397,6 +414,9 @@ public final class Node {
                     isRefusal
                             ? "tidewater: this build cannot run the job: " + failure.getMessage()
                             : "tidewater: this node crashed: " + failure);
+        } catch (OutOfMemoryError _) {
+            onOutOfMemory.run();
+            System.err.write(HEAP_IS_FULL, 0, HEAP_IS_FULL.length);
         } finally {
             Runtime.getRuntime().halt(isRefusal ? 1 : EXIT_CRASHED);
         }

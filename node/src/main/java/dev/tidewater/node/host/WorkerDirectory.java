@@ -35,7 +35,7 @@ final class WorkerDirectory implements Disk, AutoCloseable {
     private static final String LOCK = "lock";
     private static final String LAST_CALL = "last-call";
 
-    /** The launcher has the JVM make this file too, just before it exits for want of heap. */
+    /** The launcher has the JVM make this file, just before it exits for want of heap. */
     private static final String OUT_OF_MEMORY = "out-of-memory";
 
     private static final String RUNS = "runs";
@@ -144,18 +144,19 @@ final class WorkerDirectory implements Disk, AutoCloseable {
         }
     }
 
-    /** Tells the next process here that this one was not killed. */
-    void markOutOfMemory() {
-        try {
-            Files.write(directory.resolve(OUT_OF_MEMORY), new byte[0]);
-        } catch (IOException e) {
-            LOG.warn("Cannot make {}: {}", directory.resolve(OUT_OF_MEMORY), e.toString());
-        }
-    }
-
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
         return disk.read(name, position, length);
+    }
+
+    @Override
+    public void willRead(String name, long position, int length) {
+        disk.willRead(name, position, length);
+    }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        return disk.readIfCached(name, position, length);
     }
 
     @Override
@@ -167,6 +168,11 @@ final class WorkerDirectory implements Disk, AutoCloseable {
             remakeIfGone();
             disk.write(name, position, bytes, length);
         }
+    }
+
+    @Override
+    public void onCopied(String name, long end) throws IOException {
+        disk.onCopied(name, end);
     }
 
     @Override

@@ -45,6 +45,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /** One shard of an import. Each of its partitions belongs to one lane, which sorts it. Other threads upload its files. */
@@ -149,6 +150,7 @@ public final class Import {
         Savepoint share;
         try {
             source.feed(work);
+            start.given().ifPresent(work::requireNoTableIsReadAgain);
             share = work.finish(source, start.knowing(table -> work.bringsRowsOf(table, source), plan.job()));
             source.requireWhole();
         } catch (IOException | RuntimeException e) {
@@ -235,6 +237,35 @@ public final class Import {
         lanes.submit(lane, () -> work.accept(writers.get(lane)));
     }
 
+    /**
+     * A join of tables and a ranking publish each change. From a topic's start they would take their rows back to old versions, and from
+     * its end they would lack the changes since the export for good.
+     */
+    private void requireNoTableIsReadAgain(StartPositions.AtOffsets start) {
+        List<String> topics = plan.job().stages().stream()
+                .filter(stage -> start.tableStarts().containsKey(stage.name())
+                        && leadsToTables(plan.job(), stage, it -> stagesWithState.contains(it.name())))
+                .map(stage -> "topic " + stage.input())
+                .toList();
+        if (!topics.isEmpty()) {
+            throw new ProblemException(
+                    "the import brings the rows of a join of tables or a ranking, so --start latest would repeat"
+                            + " or skip changes of " + String.join(" and ", topics)
+                            + ". Give --start exported, or a file with the offsets at which those rows were saved");
+        }
+    }
+
+    /** Whether a stage's changes reach a join of tables or a ranking, in a stage that passes a test. */
+    public static boolean leadsToTables(Job job, Stage<?, ?> stage, Predicate<Stage<?, ?>> counts) {
+        return (stage.tableState().isPresent() && counts.test(stage))
+                || readersOf(job, stage)
+                        .anyMatch(reader -> !reader.takesOnlyRowsFrom(stage) && leadsToTables(job, reader, counts));
+    }
+
+    private static Stream<Stage<?, ?>> readersOf(Job job, Stage<?, ?> stage) {
+        return job.stages().stream().filter(reader -> job.sendersTo(reader).contains(stage));
+    }
+
     /** Whether the source is an export of a job that has read a table, or has given state that the table's changes would have made. */
     private boolean bringsRowsOf(Stage<?, ?> table, Source source) {
         return source.writers().stream()
@@ -247,8 +278,7 @@ public final class Import {
     /** A table's changes go no further than a stage that only keeps them as rows. */
     private boolean leadsToState(Stage<?, ?> stage) {
         return stagesWithState.contains(stage.name())
-                || plan.job().stages().stream()
-                        .filter(reader -> plan.job().sendersTo(reader).contains(stage))
+                || readersOf(plan.job(), stage)
                         .anyMatch(reader -> reader.takesOnlyRowsFrom(stage)
                                 ? stagesWithState.contains(reader.name())
                                 : leadsToState(reader));

@@ -12,6 +12,7 @@ import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.KeyLayout;
 import dev.tidewater.api.spi.KeySpelling;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.api.spi.StoredFormats;
 import dev.tidewater.api.spi.StoredState;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 
 /** What an import may write for one stage, and where. Methods throw {@link IllegalArgumentException} for what it may not. */
 public final class StageLayout {
@@ -123,10 +125,11 @@ public final class StageLayout {
         }
     }
 
-    /** What a join or a window keeps in no schema while it holds records, if this is the name of some. An export has it as bytes. */
+    /** What a join or a window keeps in no schema while it holds records, or what mends leave, if this is the name of some. An export has it as bytes. */
     public Optional<State> ofHeldRecords(String name) {
-        if (name.equals(StoredFormats.HELD.name())) {
-            return Optional.of(new State(StoredFormats.HELD, Optional.empty()));
+        if (Stream.of(StoredFormats.HELD, MendRule.RECEIPTS, MendRule.RECORDS)
+                .anyMatch(spec -> spec.name().equals(name))) {
+            return Optional.of(new State(new MapSpec<>(name, Codecs.BYTES, Codecs.BYTES), Optional.empty()));
         }
         Optional<State> state = JoinState.AS_BYTES.stream()
                 .filter(spec -> spec.name().equals(name)

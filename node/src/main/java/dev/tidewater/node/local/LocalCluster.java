@@ -81,6 +81,22 @@ public final class LocalCluster {
         });
     }
 
+    /** Follows a job that is to end, and then stops the nodes that have yet to exit. Its Kafka runs on, since the results are there. */
+    public Status awaitEnd(Status first, Consumer<Status> progress) {
+        RemoteJob job = job();
+        Status status = first;
+        while (!status.hasEnded()) {
+            progress.accept(status);
+            Poll.pause();
+            status = job.status(START_PATIENCE);
+        }
+        Status last = status;
+        return directory.locked(() -> {
+            Stopper.stopEnded(directory.read().alive());
+            return last;
+        });
+    }
+
     /** Whatever the choice leaves out stays as it was. */
     public void upgrade(JobChoice choice, boolean mayTakeSavepoint, Consumer<String> progress) {
         // Fails if the cluster is down, before the lock would create its directory.
@@ -263,6 +279,9 @@ public final class LocalCluster {
                     new RemoteJob(urlsOf(starter.record()), blueprint.security().caller());
             try {
                 Status status = job.status();
+                if (status.hasEnded()) {
+                    return status;
+                }
                 int workers = resize || status.wantedWorkers() == 0 ? blueprint.workers() : status.wantedWorkers();
                 int processes = workers + blueprint.spares();
                 Census census = Census.of(directory, starter.record(), status);

@@ -38,6 +38,14 @@ final class Stopper {
         }
     }
 
+    /** The workers of a job that has ended close its resources, and exit by themselves. */
+    static void stopEnded(List<Member> members) {
+        var _ = Poll.until(
+                CLOSING_GRACE,
+                () -> members.stream().noneMatch(member -> member.is(Member.WORKER) && member.isAlive()));
+        stop(members.stream().filter(member -> !member.is(Member.BROKER)).toList());
+    }
+
     static void stop(List<Member> members) {
         stop(members, Member.CONTROLLER, NODE_GRACE);
         // On SIGTERM they would wait for a controller to move their ranges.

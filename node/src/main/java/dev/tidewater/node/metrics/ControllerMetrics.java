@@ -20,9 +20,18 @@ import java.util.function.Function;
 final class ControllerMetrics {
     private ControllerMetrics() {}
 
-    static void write(Optional<Observation> observation, Sheet sheet) {
-        sheet.flag("controller_leading", "Whether this controller leads the job.", observation.isPresent());
-        observation.ifPresent(seen -> {
+    record Figures(Observation observation, Optional<Long> lastSavedMillis) {}
+
+    static void write(Optional<Figures> ofLeader, Sheet sheet) {
+        sheet.flag("controller_leading", "Whether this controller leads the job.", ofLeader.isPresent());
+        ofLeader.ifPresent(figures -> {
+            Observation seen = figures.observation();
+            sheet.single(
+                    "job_savepoint_age_seconds",
+                    "The time since the job's last complete savepoint was begun; +Inf if it knows of none.",
+                    figures.lastSavedMillis()
+                            .map(millis -> Math.max(0, seen.wallMillis() - millis) / 1000.0)
+                            .orElse(Double.POSITIVE_INFINITY));
             writeShape(seen.status(), sheet);
             writePlan(seen.status(), seen.wallMillis(), sheet);
             writeLoad(seen, sheet);
@@ -107,7 +116,29 @@ final class ControllerMetrics {
                     "job_behind_seconds",
                     "The age of the oldest record that is not processed.",
                     last.behindMillis() / 1000.0);
+            sheet.gaugeUnlessUnknown(
+                    "job_busy_ratio",
+                    "The share of the last second that the active workers' engines spent in the job's calls.",
+                    last.workers() == 0 || seen.stages().isEmpty() ? -1 : busyWorkers(seen) / last.workers());
+            sheet.gaugeUnlessUnknown(
+                    "job_end_to_end_p99_seconds",
+                    "The stages' p99 latencies added up along the slowest path, in the worst of the last few seconds.",
+                    worstEndToEndMillis(seen) / 1000.0);
         }
+    }
+
+    private static double busyWorkers(Observation seen) {
+        return seen.stages().stream()
+                .mapToDouble(stage -> stage.busyMicrosPerSecond() / 1e6)
+                .sum();
+    }
+
+    private static long worstEndToEndMillis(Observation seen) {
+        return seen.seconds().stream()
+                .flatMap(sample -> sample.endToEnd().stream())
+                .mapToLong(Observation.EndToEnd::p99Millis)
+                .max()
+                .orElse(-1);
     }
 
     private static void writeStages(List<StageProgress> stages, Sheet sheet) {

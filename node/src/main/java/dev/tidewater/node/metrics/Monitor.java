@@ -85,9 +85,16 @@ public final class Monitor {
         return watch.stall().compareTo(LONGEST_READY_STALL) <= 0 && hasTerm.getAsBoolean();
     }
 
-    /** @param observe is called on the loop, with how many milliseconds of samples are wanted */
-    public void watchController(LongFunction<Optional<Observation>> observe) {
-        role = sheet -> ControllerMetrics.write(watch.ask(() -> observe.apply(LAST_SAMPLES.toMillis())), sheet);
+    /**
+     * Both are called on the loop.
+     *
+     * @param observe is given how many milliseconds of samples are wanted
+     */
+    public void watchController(LongFunction<Optional<Observation>> observe, Supplier<Optional<Long>> lastSavedMillis) {
+        role = sheet -> ControllerMetrics.write(
+                watch.ask(() -> observe.apply(LAST_SAMPLES.toMillis())
+                        .map(seen -> new ControllerMetrics.Figures(seen, lastSavedMillis.get()))),
+                sheet);
     }
 
     /** A restart mends nothing but a stuck loop, so trouble with Kafka, the store or the job is not ill health. */

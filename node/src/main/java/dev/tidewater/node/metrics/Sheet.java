@@ -70,21 +70,19 @@ final class Sheet {
     }
 
     void histogram(String name, String help, Histogram.Counts counts) {
-        ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
-        long below = 0;
-        for (long bound : BOUNDS_MILLIS) {
-            buckets.bucket(bound / 1000.0, counts.atMost(bound) - below);
-            below = counts.atMost(bound);
-        }
-        buckets.bucket(Double.POSITIVE_INFINITY, counts.total() - below);
-        metrics.metricSnapshot(HistogramSnapshot.builder()
-                .name(PREFIX + name + "_seconds")
-                .help(help)
-                .dataPoint(HistogramDataPointSnapshot.builder()
-                        .classicHistogramBuckets(buckets.build())
-                        .sum(counts.sumMillis() / 1000.0)
-                        .build())
-                .build());
+        histograms(name, help, List.of(counts), _ -> Labels.EMPTY, Function.identity());
+    }
+
+    <T> void histograms(
+            String name,
+            String help,
+            Collection<T> items,
+            Function<T, Labels> labels,
+            Function<T, Histogram.Counts> counts) {
+        HistogramSnapshot.Builder histogram =
+                HistogramSnapshot.builder().name(PREFIX + name + "_seconds").help(help);
+        items.forEach(item -> histogram.dataPoint(point(labels.apply(item), counts.apply(item))));
+        metrics.metricSnapshot(histogram.build());
     }
 
     void addAll(MetricSnapshots others) {
@@ -95,7 +93,7 @@ final class Sheet {
         return metrics.build();
     }
 
-    private void single(String name, String help, double value) {
+    void single(String name, String help, double value) {
         metrics.metricSnapshot(
                 gaugeNamed(name, help).dataPoint(point(Labels.EMPTY, value)).build());
     }
@@ -106,5 +104,20 @@ final class Sheet {
 
     private static GaugeDataPointSnapshot point(Labels labels, double value) {
         return GaugeDataPointSnapshot.builder().labels(labels).value(value).build();
+    }
+
+    private static HistogramDataPointSnapshot point(Labels labels, Histogram.Counts counts) {
+        ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+        long below = 0;
+        for (long bound : BOUNDS_MILLIS) {
+            buckets.bucket(bound / 1000.0, counts.atMost(bound) - below);
+            below = counts.atMost(bound);
+        }
+        buckets.bucket(Double.POSITIVE_INFINITY, counts.total() - below);
+        return HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(buckets.build())
+                .sum(counts.sumMillis() / 1000.0)
+                .build();
     }
 }

@@ -6,6 +6,7 @@ import dev.tidewater.engine.protocol.TermFigures;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /** What one worker exports. Its counters start again with each term, which Prometheus takes for a restart. */
@@ -24,6 +25,7 @@ final class WorkerMetrics {
                     stagesWithLateTopics,
                     stage -> Labels.of("stage", stage),
                     term.report().counters()::lateIn);
+            writeStages(term.stages(), sheet);
             writeRanges(term.report().ranges(), sheet);
             JobMetrics.write(term.jobMetrics(), sheet);
         });
@@ -44,6 +46,22 @@ final class WorkerMetrics {
                 "How long the commit in flight, or a release, has been waiting for Kafka.",
                 term.report().stalledMillis());
         sheet.seconds("behind", "The age of the oldest record that is read and not processed.", term.behindMillis());
+    }
+
+    private static void writeStages(List<TermFigures.OfStage> stages, Sheet sheet) {
+        Function<TermFigures.OfStage, Labels> labels = stage -> Labels.of("stage", stage.name());
+        sheet.counters(
+                "stage_busy_seconds",
+                "Time that the engine's thread has spent in a stage's calls.",
+                stages,
+                labels,
+                stage -> stage.busyNanos() / 1e9);
+        sheet.histograms(
+                "stage_latency",
+                "From the timestamp of a record in a stage's own topic until its outputs were published, estimated from a sample.",
+                stages,
+                labels,
+                TermFigures.OfStage::latency);
     }
 
     private static void writeCounters(Counters counters, Sheet sheet) {

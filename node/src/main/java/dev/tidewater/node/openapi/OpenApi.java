@@ -8,6 +8,7 @@ import dev.tidewater.node.document.BelieveTime;
 import dev.tidewater.node.document.Capacity;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.FollowInput;
+import dev.tidewater.node.document.Mended;
 import dev.tidewater.node.document.OrderJoin;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
@@ -45,6 +46,7 @@ public final class OpenApi {
             Capacity.class,
             Failure.class,
             Planned.class,
+            Mended.class,
             Preview.class,
             RaiseFeatureLevel.class,
             RejectSchema.class,

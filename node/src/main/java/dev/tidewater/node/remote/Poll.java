@@ -43,10 +43,14 @@ public final class Poll {
 
     /** Pauses, and returns whether there is time for another try. */
     public boolean again() {
+        pause();
+        return System.nanoTime() - deadlineNanos < 0;
+    }
+
+    public static void pause() {
         LockSupport.parkNanos(INTERVAL.toNanos());
         if (Thread.currentThread().isInterrupted()) {
             throw new ProblemException("interrupted while waiting");
         }
-        return System.nanoTime() - deadlineNanos < 0;
     }
 }

@@ -8,6 +8,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import dev.tidewater.node.document.Failure;
 import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.KeyPath;
+import dev.tidewater.node.document.Mended;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.RemedyRequest;
@@ -112,6 +113,10 @@ public final class RemoteJob {
 
     public byte[] scan(Query query) {
         return get("/v1/scan" + query).okBody();
+    }
+
+    public Mended mend(Query query, byte[] order) {
+        return call("POST", "/v1/mend" + query, order).as(Mended.class);
     }
 
     <T extends Record> T fetch(String path, Class<T> answer) {

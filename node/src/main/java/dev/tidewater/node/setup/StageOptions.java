@@ -2,6 +2,7 @@ package dev.tidewater.node.setup;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.controller.starts.EndOrder;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.node.problem.ProblemException;
@@ -19,10 +20,16 @@ import java.util.TreeMap;
  * @param drops what a change of the graph may drop
  * @param starts each as {@link StartOption} reads it
  * @param sameKeyBytes the stages whose senders all write a key in the same bytes. Empty if there are none
+ * @param until each as {@link UntilOption} reads it. Empty if there are none
  */
 public record StageOptions(
-        int graphVersion, List<String> drops, List<String> starts, Optional<List<String>> sameKeyBytes) {
-    public static final StageOptions NONE = new StageOptions(0, List.of(), List.of(), Optional.empty());
+        int graphVersion,
+        List<String> drops,
+        List<String> starts,
+        Optional<List<String>> sameKeyBytes,
+        Optional<List<String>> until) {
+    public static final StageOptions NONE =
+            new StageOptions(0, List.of(), List.of(), Optional.empty(), Optional.empty());
 
     /** @throws ProblemException if a start is malformed */
     public static StageOptions of(int graphVersion, List<String> drops, List<String> starts) {
@@ -30,11 +37,28 @@ public record StageOptions(
                 graphVersion,
                 drops,
                 StartOption.parseAll(starts).stream().map(StartOption::text).toList(),
+                Optional.empty(),
                 Optional.empty());
     }
 
     public StageOptions vouchingFor(List<String> stages) {
-        return new StageOptions(graphVersion, drops, starts, Optional.of(stages).filter(names -> !names.isEmpty()));
+        return new StageOptions(
+                graphVersion, drops, starts, Optional.of(stages).filter(names -> !names.isEmpty()), until);
+    }
+
+    /** @throws ProblemException if one is malformed */
+    public StageOptions endingAt(List<String> ends) {
+        Optional<List<String>> given = Optional.of(UntilOption.normalize(ends)).filter(texts -> !texts.isEmpty());
+        return new StageOptions(graphVersion, drops, starts, sameKeyBytes, given);
+    }
+
+    /** @throws ProblemException if it does not fit the job */
+    public Optional<EndOrder> endFor(Job job, KafkaAccess kafka) {
+        Optional<EndOrder> order = until.map(texts -> UntilOption.toOrder(texts, kafka));
+        order.flatMap(it -> it.obstacleIn(job, startsFor(job, kafka))).ifPresent(why -> {
+            throw new ProblemException(why);
+        });
+        return order;
     }
 
     public List<String> vouchedStages() {
@@ -55,7 +79,7 @@ public record StageOptions(
     }
 
     public StageOptions withGraphVersion(int version) {
-        return new StageOptions(version, drops, starts, sameKeyBytes);
+        return new StageOptions(version, drops, starts, sameKeyBytes, until);
     }
 
     StageOptions over(StageOptions before) {
@@ -67,7 +91,8 @@ public record StageOptions(
                 graphVersion,
                 drops.isEmpty() ? running.drops : drops,
                 starts.isEmpty() ? running.starts : starts,
-                sameKeyBytes.or(running::sameKeyBytes));
+                sameKeyBytes.or(running::sameKeyBytes),
+                until.or(running::until));
     }
 
     /** Empty if nothing was said, which is also how a {@code cluster.json} of an earlier build reads. */
@@ -100,6 +125,7 @@ public record StageOptions(
         }
         drops.forEach(name -> arguments.add("--drop=" + name));
         starts.forEach(start -> arguments.add("--start=" + start));
+        until.orElse(List.of()).forEach(end -> arguments.add("--until=" + end));
         vouchedStages().forEach(stage -> arguments.add("--same-key-bytes=" + stage));
         return arguments;
     }

@@ -37,24 +37,33 @@ record StartOption(Optional<String> topic, String where) {
     }
 
     private static StartOption parse(String text) {
+        return find(text)
+                .orElseThrow(
+                        () -> new ProblemException(
+                                "--start " + text
+                                        + ": give earliest, latest, a time with its zone such as 2027-01-08T06:00Z, group:NAME or offsets:FILE. A stage that replaces another may also resume"));
+    }
+
+    /** Empty if the text is malformed. */
+    static Optional<StartOption> find(String text) {
         Matcher named = WITH_TOPIC.matcher(text);
         Optional<String> topic = named.matches() ? Optional.of(named.group(1)) : Optional.empty();
         String where = topic.isPresent() ? named.group(2) : text;
         if (where.startsWith(FILE) && !where.equals(FILE)) {
-            return new StartOption(
+            return Optional.of(new StartOption(
                     topic,
                     FILE
                             + Path.of(where.substring(FILE.length()))
                                     .toAbsolutePath()
-                                    .normalize());
+                                    .normalize()));
         }
-        if (where.matches("earliest|latest|resume|" + GROUP + ".+")
-                || timeOf(where).isPresent()) {
-            return new StartOption(topic, where);
-        }
-        throw new ProblemException(
-                "--start " + text
-                        + ": give earliest, latest, a time with its zone such as 2027-01-08T06:00Z, group:NAME or offsets:FILE. A stage that replaces another may also resume");
+        return Optional.of(new StartOption(topic, where))
+                .filter(option -> where.matches("earliest|latest|resume|" + GROUP + ".+")
+                        || option.time().isPresent());
+    }
+
+    Optional<Long> time() {
+        return timeOf(where);
     }
 
     String text() {

@@ -2,6 +2,7 @@ package dev.tidewater.node.state;
 
 import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Mend;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
@@ -19,6 +20,8 @@ public interface EngineAccess {
 
     /** One page of one range. */
     Result<Scan.Page> scan(Scan scan, Scan.Cursor from);
+
+    Result<Mend.Answer> mend(Mend mend);
 
     /** @param stage any that has keys */
     Result<KeySpelling> keySpelling(String stage);

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
 import java.util.Arrays;
@@ -185,6 +186,17 @@ final class ExactJson {
                     codec.getClass()
                             .getMethod("decode", byte[].class, int.class, int.class)
                             .getGenericReturnType());
+            if (declared instanceof ParameterizedType generic
+                    && generic.getRawType() instanceof Class<?> raw
+                    && raw.isRecord()
+                    && generic.getActualTypeArguments().length == 1
+                    && generic.getActualTypeArguments()[0] instanceof TypeVariable<?>
+                    && codec.parts().size() == 1) {
+                // It wraps the values of another codec, as the cell of a window does.
+                return Optional.of(typeOf(codec.parts().getFirst())
+                        .<Type>map(content -> new JsonBinder.Filled(raw, content))
+                        .orElse(declared));
+            }
             if (!(declared instanceof TypeVariable<?>) && !declared.equals(Object.class)) {
                 return Optional.of(declared);
             }

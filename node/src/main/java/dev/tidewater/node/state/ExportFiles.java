@@ -12,6 +12,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.KeySpelling;
+import dev.tidewater.api.spi.PaneSpans;
 import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.schema.JobSchema;
@@ -425,6 +426,9 @@ public final class ExportFiles implements Import.Source {
             case ListSpec<?> _ -> positionOf(line);
             default -> WHOLE;
         };
+        if (PaneSpans.isSpan(state.spec(), subKey)) {
+            return Optional.empty();
+        }
         byte[] bytes = bytesOf(line, "value", state.valueCodec());
         if (!isRaw
                 && (ExactJson.wereGiven(line.fields(), "value", bytes)

@@ -10,6 +10,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
+import java.lang.reflect.TypeVariable;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -72,6 +73,9 @@ final class JsonBinder {
         }
     };
 
+    /** A record with one type parameter, and what that stands for. */
+    record Filled(Class<?> raw, Type content) implements Type {}
+
     private JsonBinder() {}
 
     static @Nullable Object bind(@Nullable Object json, Type type) {
@@ -98,7 +102,8 @@ final class JsonBinder {
                 case Map<?, ?> entries when Map.class.isAssignableFrom(raw) -> fromEntries(entries, type, raw);
                 case Map<?, ?> fields
                 when fields.get(JsonValues.CASE) instanceof String name -> fromCase(name, fields, raw);
-                case Map<?, ?> fields -> fromFields(fields, raw);
+                case Map<?, ?> fields ->
+                    fromFields(fields, raw, type instanceof Filled filled ? filled.content() : null);
                 default -> throw mismatch(json.toString(), raw);
             };
         } catch (ReflectiveOperationException | InaccessibleObjectException e) {
@@ -196,7 +201,7 @@ final class JsonBinder {
         }
         Map<?, ?> fields = new LinkedHashMap<>(json);
         fields.remove(JsonValues.CASE);
-        return fromFields(fields, named.getFirst());
+        return fromFields(fields, named.getFirst(), null);
     }
 
     private static Stream<Class<?>> casesOf(Class<?> type) {
@@ -205,7 +210,8 @@ final class JsonBinder {
                 : Stream.of(type);
     }
 
-    private static Object fromFields(Map<?, ?> json, Class<?> type) throws ReflectiveOperationException {
+    private static Object fromFields(Map<?, ?> json, Class<?> type, @Nullable Type content)
+            throws ReflectiveOperationException {
         Map<String, Field> fields = FIELDS.get(type);
         if (type.isPrimitive() || type.getName().startsWith("java.") || Modifier.isAbstract(type.getModifiers())) {
             throw mismatch("an object", type);
@@ -220,20 +226,24 @@ final class JsonBinder {
                 : type.getDeclaredConstructor();
         constructor.setAccessible(true);
         if (type.isRecord()) {
-            return constructor.newInstance(
-                    fields.values().stream().map(field -> valueOf(field, json)).toArray());
+            return constructor.newInstance(fields.values().stream()
+                    .map(field -> valueOf(field, json, content))
+                    .toArray());
         }
         Object value = constructor.newInstance();
         for (Field field : fields.values()) {
             field.setAccessible(true);
-            field.set(value, valueOf(field, json));
+            field.set(value, valueOf(field, json, content));
         }
         return value;
     }
 
-    private static @Nullable Object valueOf(Field field, Map<?, ?> json) {
+    private static @Nullable Object valueOf(Field field, Map<?, ?> json, @Nullable Type content) {
+        Type declared = field.getGenericType();
         try {
-            return bind(json.get(field.getName()), field.getGenericType());
+            return bind(
+                    json.get(field.getName()),
+                    content != null && declared instanceof TypeVariable<?> ? content : declared);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("in the field " + field.getName() + ", " + e.getMessage(), e);
         }
@@ -242,6 +252,7 @@ final class JsonBinder {
     private static Class<?> rawOf(Type type) {
         return switch (type) {
             case Class<?> plain -> plain;
+            case Filled filled -> filled.raw();
             case ParameterizedType generic -> (Class<?>) generic.getRawType();
             case GenericArrayType array ->
                 rawOf(array.getGenericComponentType()).arrayType();

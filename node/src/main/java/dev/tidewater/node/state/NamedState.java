@@ -9,7 +9,9 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.StateSpec;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.KeySpelling;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.Stamped;
+import dev.tidewater.api.spi.StoredExpiry;
 import dev.tidewater.api.spi.StoredState;
 import dev.tidewater.engine.port.JobFailure;
 import dev.tidewater.engine.protocol.Selection;
@@ -30,7 +32,14 @@ import org.jspecify.annotations.Nullable;
  */
 record NamedState(String name, @Nullable StateSpec spec) {
     static NamedState of(Stage<?, ?> stage, String name) {
-        return new NamedState(name, StoredState.of(stage).get(name));
+        boolean isAudit = name.equals(AuditRecords.STATE) && !stage.states().isEmpty();
+        return new NamedState(name, StoredState.of(stage).getOrDefault(name, isAudit ? MendRule.RECORDS : null));
+    }
+
+    /** For values that have no stamp, whether or not the state has a time to live. */
+    static NamedState asDeclared(Stage<?, ?> stage, String name) {
+        StoredExpiry expiry = StoredExpiry.of(stage).get(name);
+        return expiry == null ? of(stage, name) : new NamedState(name, expiry.declared());
     }
 
     /** The state that cells of this name hold; empty if they only keep the books of a time to live. */

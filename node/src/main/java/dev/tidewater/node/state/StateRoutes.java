@@ -1,24 +1,24 @@
 package dev.tidewater.node.state;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.api.spi.StoredState;
-import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Mend;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Request.Read;
 import dev.tidewater.engine.protocol.Scan;
 import dev.tidewater.engine.protocol.Selection;
-import dev.tidewater.engine.storage.cell.CellReader;
-import dev.tidewater.engine.storage.schema.ReadersBytes;
+import dev.tidewater.node.document.Mended;
 import dev.tidewater.node.http.AnswerRoom;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Response;
@@ -34,7 +34,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Reads a named state, or a stage's view, for some keys, or scans a state of all keys. Each key is read as it would be alone. */
+/** Reads a named state, or a stage's view, for some keys, scans a state of all keys, or mends one key. Each key is read as it would be alone. */
 public final class StateRoutes {
     /** Writes an answer's results, ends their array, and may add fields. It returns what to answer instead if it fails. */
     private interface Results {
@@ -69,7 +69,8 @@ public final class StateRoutes {
         // Like an export, a scan gives away every key, which a token that only reads could not find out otherwise.
         return List.of(
                 Route.get("/v1/state", Route.Access.READ, this::read),
-                Route.get("/v1/scan", Route.Access.OPERATE, this::scan));
+                Route.get("/v1/scan", Route.Access.OPERATE, this::scan),
+                Route.post("/v1/mend", Route.Access.OPERATE, this::mend));
     }
 
     /**
@@ -129,8 +130,24 @@ public final class StateRoutes {
         if (!request.room().take((long) READ_BYTES * reads.size())) {
             return Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL);
         }
-        return respond(
-                stage, request.room(), (out, body) -> writeReads(out, body, stage, state, reads, request.room()));
+        ResultWriter results = new ResultWriter(stage, state, request.isSet("versions"));
+        return respond(stage, request.room(), (out, body) -> writeReads(out, body, results, reads, request.room()));
+    }
+
+    private Response mend(Request request) {
+        String name = request.parameter("name")
+                .orElseThrow(() -> new IllegalArgumentException("name the state to mend, as in ?name=total"));
+        Stage<?, ?> stage = stageFor(request.parameter("stage"), Optional.of(name));
+        return Response.unlessFailed(
+                spellingFor(stage, Optional.of(NamedState.of(stage, name)), engine::keySpelling), spelling -> {
+                    Mend mend = MendOrder.read(request, stage, name, spelling);
+                    return Response.unlessFailed(engine.mend(mend), answer -> switch (answer.verdict()) {
+                        case MADE -> Response.ok(new Mended(mend.id(), false));
+                        case MADE_BEFORE -> Response.ok(new Mended(mend.id(), true));
+                        case OUTDATED -> Response.error(HTTP_PRECON_FAILED, answer.why());
+                        case REFUSED -> Response.error(HTTP_CONFLICT, Mend.REFUSED + answer.why());
+                    });
+                });
     }
 
     private Response scan(Request request) {
@@ -146,12 +163,13 @@ public final class StateRoutes {
         Scan.Cursor from = request.parameter("cursor")
                 .map(text -> CursorText.parse(scan, text))
                 .orElse(Scan.Cursor.START);
-        return respond(stage, request.room(), (out, body) -> writeScan(out, body, stage, state, scan, from));
+        ResultWriter results = new ResultWriter(stage, Optional.of(state), request.isSet("versions"));
+        return respond(stage, request.room(), (out, body) -> writeScan(out, body, results, state, scan, from));
     }
 
     /** Joins the pages of several ranges, until it is full or its caller has waited long enough. */
     private Optional<Response> writeScan(
-            JsonGenerator out, LimitedBuffer body, Stage<?, ?> stage, NamedState state, Scan scan, Scan.Cursor from)
+            JsonGenerator out, LimitedBuffer body, ResultWriter results, NamedState state, Scan scan, Scan.Cursor from)
             throws IOException, InterruptedException {
         long endNanos = System.nanoTime() + SCAN_PAGE_TIME.toNanos();
         int cellsLeft = scan.cells().limit();
@@ -163,7 +181,7 @@ public final class StateRoutes {
                     return Optional.of(Response.error(failed));
                 }
                 case Result.Ok<Scan.Page>(Scan.Page page) -> {
-                    if (!writeResults(out, stage, Optional.of(state), page.rows())) {
+                    if (!writeResults(out, results, page.rows())) {
                         return Optional.of(Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL));
                     }
                     cellsLeft -= page.cells();
@@ -209,12 +227,7 @@ public final class StateRoutes {
     }
 
     private Optional<Response> writeReads(
-            JsonGenerator out,
-            LimitedBuffer body,
-            Stage<?, ?> stage,
-            Optional<NamedState> state,
-            List<Read> reads,
-            AnswerRoom.Claim room)
+            JsonGenerator out, LimitedBuffer body, ResultWriter results, List<Read> reads, AnswerRoom.Claim room)
             throws IOException, InterruptedException {
         for (int from = 0; from < reads.size(); from += KEYS_AT_ONCE) {
             List<Read> some = reads.subList(from, Math.min(reads.size(), from + KEYS_AT_ONCE));
@@ -226,7 +239,7 @@ public final class StateRoutes {
                     List<Scan.Row> rows = IntStream.range(0, some.size())
                             .mapToObj(i -> new Scan.Row(some.get(i).key(), answers.get(i)))
                             .toList();
-                    if (!writeResults(out, stage, state, rows)) {
+                    if (!writeResults(out, results, rows)) {
                         return Optional.of(Response.error(HTTP_UNAVAILABLE, AnswerRoom.FULL));
                     }
                 }
@@ -237,63 +250,18 @@ public final class StateRoutes {
     }
 
     /** Returns false if others kept it from decoding them. */
-    private boolean writeResults(JsonGenerator out, Stage<?, ?> stage, Optional<NamedState> state, List<Scan.Row> rows)
+    private boolean writeResults(JsonGenerator out, ResultWriter results, List<Scan.Row> rows)
             throws IOException, InterruptedException {
         if (!decoding.tryAcquire(DECODING_WAIT_SECONDS, TimeUnit.SECONDS)) {
             return false;
         }
         try {
             for (Scan.Row row : rows) {
-                writeResult(out, stage, state, row.key(), row.answer());
+                results.write(out, row.key(), row.answer());
             }
             return true;
         } finally {
             decoding.release();
-        }
-    }
-
-    private static void writeResult(
-            JsonGenerator out, Stage<?, ?> stage, Optional<NamedState> state, byte[] key, ReadAnswer answer)
-            throws IOException {
-        out.writeStartObject();
-        byte[] found = answer.view().orElse(new byte[0]);
-        boolean mayDecode = found.length > 0 || ReadersBytes.areSafeFor(stage.keyCodec());
-        out.writeFieldName("key");
-        JsonValues.write(out, mayDecode ? stage.keyCodec() : Codecs.STRING, key, 0, key.length);
-        out.writeNumberField("epoch", answer.epoch().number());
-        out.writeNumberField("offset", PreloadOffsets.shown(answer.offset()));
-
-        if (state.isPresent() && !state.get().isValue()) {
-            writeEntries(out, state.get(), new CellReader().reset(found));
-        } else {
-            out.writeFieldName("value");
-            CellReader cell = new CellReader().reset(found);
-            if (found.length == 0) {
-                out.writeNull();
-            } else if (state.isPresent() && cell.next()) {
-                state.get().writeValue(out, cell);
-            } else if (!JsonValues.copyIfJson(out, found, 0, found.length)) {
-                JsonValues.write(out, Codecs.STRING, found, 0, found.length);
-            }
-        }
-        out.writeEndObject();
-    }
-
-    private static void writeEntries(JsonGenerator out, NamedState state, CellReader cell) throws IOException {
-        out.writeArrayFieldStart("entries");
-        boolean more = cell.next();
-        for (; more && !cell.isDeletion(); more = cell.next()) {
-            out.writeStartObject();
-            out.writeFieldName("at");
-            state.writeSubKey(out, cell);
-            out.writeFieldName("value");
-            state.writeValue(out, cell);
-            out.writeEndObject();
-        }
-        out.writeEndArray();
-        if (more) {
-            out.writeFieldName("next");
-            state.writeBound(out, cell);
         }
     }
 

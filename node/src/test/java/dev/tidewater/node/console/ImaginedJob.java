@@ -128,7 +128,8 @@ record ImaginedJob(int workers, int rangesEach, double landed, Optional<String> 
                 List.of(),
                 List.of(),
                 Optional.empty(),
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 
     private List<Observation.Sample> seconds(long nowSeconds, long count) {

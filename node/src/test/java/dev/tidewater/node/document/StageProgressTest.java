@@ -89,7 +89,8 @@ class StageProgressTest {
                                 List.of(),
                                 List.of(),
                                 Optional.empty(),
-                                List.of()),
+                                List.of(),
+                                Optional.empty()),
                         NOW)
                 .getLast();
     }

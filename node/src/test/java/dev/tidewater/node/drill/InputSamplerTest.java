@@ -74,6 +74,7 @@ class InputSamplerTest {
                 List.of(RangeStatus.waiting(Range.whole(0), new Epoch(1)).atRest(offset, 4, Wait.SAVEPOINT, 0)),
                 List.of(CallSite.ofRecord("clicks", new Partition("clicks", 0), 3)),
                 Optional.empty(),
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 }

@@ -46,7 +46,8 @@ class WorkerDirectoryTest {
             // As it does when it enters a call for a record.
             memory.putInt(0, 1);
             if (ranOut) {
-                disk.markOutOfMemory();
+                // As the launcher's hook does.
+                Files.createFile(parent.resolve("out-of-memory"));
             }
         }
 

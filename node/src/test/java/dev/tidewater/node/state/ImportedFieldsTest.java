@@ -18,9 +18,12 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Ttl;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
+import dev.tidewater.api.flow.Windows;
+import dev.tidewater.api.spi.PaneSpans;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.ProtobufCodec;
 import dev.tidewater.engine.keyspace.Slice;
@@ -340,6 +343,38 @@ class ImportedFieldsTest {
     }
 
     @Test
+    void aSlidingWindowsSpansAreLeftOutSinceItsPanesMayHaveBeenEdited() throws IOException {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in"))
+                .byKey()
+                .window(Windows.sliding(Duration.ofMillis(100), Duration.ofMillis(1)))
+                .aggregate("w", Aggregate.count());
+        Job job = pipeline.job();
+        String entry = "{'type':'entry','stage':'in','key':'ann','state':'w.panes-100-1','at':%d,'value':%d}%n"
+                .replace('\'', '"');
+
+        Savepoint made =
+                writeFromTheStart(job, entry.formatted(16, 111) + entry.formatted(PaneSpans.keyOf(16, 4), 999));
+
+        assertThat(export(made, job)).contains("\"value\":111").doesNotContain("\"value\":999");
+    }
+
+    @Test
+    void aRankingsStateComesBackFromItsExport() throws IOException {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(timed("in")).byKey().topN("top", 2, value -> value, Codecs.STRING, String::length);
+        Job job = pipeline.job();
+        String bytes = Base64.getEncoder().encodeToString(new byte[] {0, 0, 0, 4, -128, 0, 0, 2, 7, 7});
+        String cell = "{'type':'value','stage':'in','key':'ann','state':'top.last-shown','value':{'base64':'%s'}}%n"
+                .replace('\'', '"')
+                .formatted(bytes);
+
+        String export = export(writeFromTheStart(job, cell), job);
+
+        assertThat(export(writeFromTheStart(job, export), job)).contains("{\"key\":2,", bytes);
+    }
+
+    @Test
     void codeWithANewStageKeepsEachPartitionsWatermark() throws IOException {
         String ranges = range("in", 0, 500) + range("in", 1, 100) + range("f", 0, 100) + range("f", 1, 90);
         StartPositions.AtOffsets added =
@@ -587,6 +622,27 @@ class ImportedFieldsTest {
                 .to(OUT);
 
         assertThat(startOfOther(pipeline.job(), timer("a"))).isEqualTo(2);
+    }
+
+    @Test
+    void latestIsRefusedForATableWhoseRowsAJoinOfTablesOrARankingBrings() throws IOException {
+        Map<String, BiFunction<Table<String, String>, Table<String, String>, ?>> byStateOfItsRows = Map.of(
+                "f.left-row", (left, right) -> left.join("f", right, String::concat, Codecs.STRING),
+                "f-references.target",
+                        (left, right) -> right.join("f", left, row -> row, String::concat, Codecs.STRING),
+                "g-references.target", (_, right) -> right.topN("g", 1, row -> row, Codecs.STRING, String::length));
+        for (var use : byStateOfItsRows.entrySet()) {
+            Pipeline pipeline = new Pipeline();
+            var _ = use.getValue().apply(pipeline.table(timed("in")), pipeline.table(timed("other")));
+            Job job = pipeline.job();
+            String state = use.getKey();
+            String row = "{'type':'value','stage':'%s','key':'ann','state':'%s','value':'x'}"
+                    .formatted(state.substring(0, state.indexOf('.')), state)
+                    .replace('\'', '"');
+
+            assertThat(startOfOther(job, "")).isEqualTo(2);
+            assertThatThrownBy(() -> startOfOther(job, row)).hasMessageContainingAll("topic other", "--start exported");
+        }
     }
 
     @Test

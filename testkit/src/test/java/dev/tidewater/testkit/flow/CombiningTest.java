@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.OnFailure;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.Ttl;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.UpdatingWindowedFlow;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.engine.time.PartialAggregate;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -53,6 +57,75 @@ class CombiningTest {
                             .watermark(Rig.END_OF_TIME)
                             .results());
         }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aWindowWithUpdatesTakesCombinedRecordsAndEachLateOneByItself(Disruption disruption) {
+        Rig rig = new Rig(disruption, pipeline -> updates(pipeline, UnaryOperator.identity()));
+
+        rig.harness.atOnce(() -> {
+            List.of("a1", "a2", "a3", "a4").forEach(value -> rig.send("left", "k", value, 10));
+            rig.send("left", "k", "b", 500);
+            List.of("a5", "a6", "a7").forEach(value -> rig.send("left", "k", value, 10));
+        });
+
+        assertThat(merges).hasPositiveValue();
+        assertThat(rig.results())
+                .containsExactly(
+                        "a CLOSED a1a2a3a4",
+                        "a CORRECTION a1a2a3a4a5",
+                        "a CORRECTION a1a2a3a4a5a6",
+                        "a CORRECTION a1a2a3a4a5a6a7");
+    }
+
+    @Test
+    void combinedRecordsGiveAnEarlyResultButAResultForEachRecordKeepsThemApart() {
+        Rig timed = new Rig(Disruption.NONE, pipeline -> updates(pipeline, it -> it.earlyEvery(Duration.ofSeconds(1))));
+        Rig each = new Rig(Disruption.NONE, pipeline -> updates(pipeline, UpdatingWindowedFlow::earlyOnEachRecord));
+
+        each.harness.atOnce(() -> List.of("a1", "a2", "a3").forEach(value -> each.send("left", "k", value, 10)));
+        assertThat(merges).hasValue(0);
+        timed.harness.atOnce(() -> List.of("a1", "a2", "a3").forEach(value -> timed.send("left", "k", value, 10)));
+        timed.harness.advance(Duration.ofSeconds(1));
+
+        assertThat(merges).hasValue(1);
+        assertThat(timed.results()).containsExactly("a EARLY a1a2a3");
+        assertThat(each.results()).containsExactly("a EARLY a1", "a EARLY a1a2", "a EARLY a1a2a3");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRunningAggregateLeavesResultsOutOnlyIfAskedAndItsChainKeepsItsTimeToLive(Disruption disruption) {
+        Rig rig = new Rig(disruption, pipeline -> {
+            KeyedFlow<String, String> letters = Rig.byLetter(left(pipeline));
+            letters.aggregate("each", joined).map(total -> "each " + total).to(Rig.OUT);
+            letters.combined()
+                    .aggregate("some", joined)
+                    .chained()
+                    .deduplicate("d", total -> total, Codecs.STRING, Ttl.inEventTime(Duration.ofSeconds(1)))
+                    .map(total -> "some " + total)
+                    .to(Rig.OUT);
+        });
+
+        rig.harness.atOnce(() -> List.of("a1", "a2", "a3").forEach(value -> rig.send("left", "k", value, 10)));
+
+        assertThat(rig.results())
+                .containsExactlyInAnyOrder("a each a1", "a each a1a2", "a each a1a2a3", "a some a1", "a some a1a2a3");
+        assertThat(rig.cells("some", "a", "d.seen-ids.ttl")).isEqualTo(2);
+    }
+
+    @Test
+    void aRunningAggregateIsCombinedOnlyIfItCanMergeAndLosesNoRecords() {
+        assertThatThrownBy(() -> Rig.job(pipeline -> Rig.byLetter(left(pipeline))
+                        .combined()
+                        .aggregate("t", Aggregate.of(Codecs.STRING, () -> "", String::concat))))
+                .hasMessageContaining("its aggregate needs merging(...)");
+        assertThatThrownBy(() -> Rig.job(pipeline -> Rig.byLetter(left(pipeline))
+                        .combined()
+                        .aggregate("t", joined)
+                        .inStage(stage -> stage.deadLetters("bad").onFailure(OnFailure.DEAD_LETTER))))
+                .hasMessageContaining("one dead letter could stand for many records");
     }
 
     @Test
@@ -105,9 +178,9 @@ class CombiningTest {
                 stageOf(Windows.tumbling(Duration.ofMillis(7)), joined).combiner());
         Stage<String, String> reader = stageOf(TUMBLING, joined);
 
-        assertThatThrownBy(() -> partial.mergeInto(reader, null, state -> false))
+        assertThatThrownBy(() -> partial.mergeInto(reader, "a", null, state -> false))
                 .hasMessageContaining("--abandon-state w.windows-7-7");
-        assertThatCode(() -> partial.mergeInto(reader, null, "w.windows-7-7"::equals))
+        assertThatCode(() -> partial.mergeInto(reader, "a", null, "w.windows-7-7"::equals))
                 .doesNotThrowAnyException();
     }
 
@@ -116,9 +189,18 @@ class CombiningTest {
         PartialAggregate partial =
                 partialOf(stageOf(TUMBLING, Aggregate.count()).combiner());
 
-        assertThatThrownBy(() -> partial.mergeInto(stageOf(TUMBLING, joined), null, state -> false))
+        assertThatThrownBy(() -> partial.mergeInto(stageOf(TUMBLING, joined), "a", null, state -> false))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContaining("a codec that reads that");
+    }
+
+    private void updates(Pipeline pipeline, UnaryOperator<UpdatingWindowedFlow<String, String>> early) {
+        early.apply(Rig.byLetter(pipeline.from(Rig.topic("left", 1_000)))
+                        .window(TUMBLING)
+                        .withUpdates())
+                .aggregate("w", joined)
+                .map(update -> update.kind() + " " + update.value())
+                .to(Rig.OUT);
     }
 
     private static <A> PartialAggregate partialOf(Combiner<String, A> sender) {

@@ -84,8 +84,8 @@ final class Options {
     @Nullable
     Path directory;
 
-    // Leaves the record of a run that passed. Off by default, since it takes disk space. Turn it on to look into such
-    // a run. No gain was measured. No journal entry is about it.
+    // Leaves the record of a run that passed. Off by default, since it takes disk space. Turn it on to look into such a
+    // run. No gain was measured. See journal/decisions/switches-that-are-off.md.
     @Option(names = "--keep", description = "Keeps the directory even if every promise held.")
     boolean keep;
 

@@ -1,5 +1,6 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.verify.sim.check.AlarmChecker;
 import dev.tidewater.verify.sim.check.FenceChecker;
 import dev.tidewater.verify.sim.check.MarkChecker;
@@ -29,6 +30,9 @@ final class AlarmSimulation extends Simulation {
     private static final Logger LOG = LoggerFactory.getLogger(AlarmSimulation.class);
     private static final long PATIENCE_NANOS = 60 * Timeline.SECONDS;
 
+    /** The manual's wait for senders, and time for the timers that then fire to pass all stages. */
+    private static final long SENDERS_NANOS = (45 + 5) * Timeline.SECONDS;
+
     private final Alarms.Timing timing;
     private final Cluster cluster;
     private final AlarmSenders senders;
@@ -40,6 +44,11 @@ final class AlarmSimulation extends Simulation {
 
     private final RequestChecker requests = new RequestChecker(
             world.coverage(), (range, key) -> key.startsWith(Alarms.TIP) || scenario.isIn(range, key));
+
+    /** The inputs' latest epoch that was seen while results were awaited, and when it was first seen. */
+    private long inputEpoch;
+
+    private long grantedNanos;
 
     private boolean clocksJitter;
 
@@ -160,7 +169,13 @@ final class AlarmSimulation extends Simulation {
     }
 
     private void awaitResults(List<Alarms.Sent> log) {
-        new Patience(world, cluster, PATIENCE_NANOS, 500 * Timeline.MILLIS).outwait(() -> checker.missing(log));
+        boolean isLate = outwait(PATIENCE_NANOS, log).isPresent();
+        if (isLate && timing.idleMillis() > 0) {
+            checker.requireEveryCall(log);
+            // A range's new owner must wait for senders before its partition goes idle.
+            long waitNanos = SENDERS_NANOS + timing.idleMillis() * Timeline.MILLIS;
+            outwait(grantedNanos + waitNanos - timeline().now(), log);
+        }
         // Anything that comes twice has time to show.
         timeline().runFor(2 * scenario.settings().failureTimeout().toNanos());
         checker.audit(log);
@@ -168,5 +183,26 @@ final class AlarmSimulation extends Simulation {
         if (timing.idleMillis() == 0) {
             requests.audit(checker::isInTheDiary);
         }
+    }
+
+    private Optional<String> outwait(long nanos, List<Alarms.Sent> log) {
+        return new Patience(world, cluster, nanos, 500 * Timeline.MILLIS).outwait(() -> {
+            long latest =
+                    operator.status().map(AlarmSimulation::latestInputEpochIn).orElse(0L);
+            if (latest > inputEpoch) {
+                inputEpoch = latest;
+                grantedNanos = timeline().now();
+            }
+            return checker.missing(log);
+        });
+    }
+
+    private static long latestInputEpochIn(JobStatus job) {
+        return job.ranges().stream()
+                .filter(range ->
+                        job.stages().stream().anyMatch(stage -> stage.senders().isEmpty() && stage.has(range.range())))
+                .mapToLong(range -> range.epoch().number())
+                .max()
+                .orElse(0);
     }
 }

@@ -6,10 +6,12 @@ import dev.tidewater.verify.sim.fleet.FleetStage;
 import dev.tidewater.verify.sim.fleet.FleetStep;
 import dev.tidewater.verify.sim.fleet.Rekeyed;
 import dev.tidewater.verify.sim.twins.Disturbance;
+import dev.tidewater.verify.sim.twins.EndSituation;
 import dev.tidewater.verify.sim.twins.Step;
 import dev.tidewater.verify.sim.twins.Trait;
 import dev.tidewater.verify.sim.twins.TwinSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
+import dev.tidewater.verify.sim.world.MendSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.ScanSituation;
 import dev.tidewater.verify.sim.world.TableSituation;
@@ -59,7 +61,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private int threads = Runtime.getRuntime().availableProcessors();
 
     // Shows whether the seeds reach the rare paths. Off by default, since the list is long. Turn it on after adding a
-    // fault or a safeguard. No gain was measured. No journal entry is about it.
+    // fault or a safeguard. No gain was measured. See journal/decisions/switches-that-are-off.md.
     @Option(names = "--coverage", description = "Lists how many seeds reached each fault and rare path.")
     private boolean coverage;
 
@@ -67,7 +69,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private @Nullable Long seed;
 
     // Shows why a seed fails. Off by default, since it prints a great deal. Turn it on for one failing seed. No gain
-    // was measured. No journal entry is about it.
+    // was measured. See journal/decisions/switches-that-are-off.md.
     @Option(names = "--trace", description = "With --seed: prints what every node logs, in simulated time.")
     private boolean trace;
 
@@ -90,8 +92,7 @@ public final class SimulateCommand implements Callable<Integer> {
     private @Nullable List<FleetStep> steps;
 
     // Shows a leader that falls behind its fleet, and is deposed for it. Off by default, since such a run does not
-    // repeat
-    // exactly. Turn it on to time a large fleet's recovery. See journal/decisions/the-leader-of-thousands.md.
+    // repeat exactly. Turn it on to time a large fleet's recovery. See journal/decisions/the-leader-of-thousands.md.
     @Option(names = "--charge", description = "With --fleet: a controller's processor time passes as simulated time.")
     private boolean charge;
 
@@ -204,6 +205,8 @@ public final class SimulateCommand implements Callable<Integer> {
             Stream<Enum<?>> saving = Stream.<Enum<?>[]>of(
                             SaveSituation.values(),
                             ScanSituation.values(),
+                            MendSituation.values(),
+                            EndSituation.values(),
                             InputSituation.values(),
                             TableSituation.values(),
                             Trait.values(),

@@ -31,6 +31,8 @@ enum SimulatedJob {
     CALM_COPIES(LedgerSimulation::ofCalmCopies),
     /** The ledger's state is scanned all through its faults and moves, and after a growth. */
     SCANS(LedgerSimulation::ofScans),
+    /** An operator mends keys while events, timers and requests are at work on them. */
+    MENDS(MendSimulation::new),
 
     /** Windows are chained in one stage, and their records are combined on the way to others. */
     ROLLUPS(RollupSimulation::new),
@@ -62,6 +64,12 @@ enum SimulatedJob {
     GRAPHS(GraphSimulation::new),
     /** A random chain of operators runs undisturbed, and again through backlogs, growths, changes of its graph and restores. */
     TWINS(TwinsSimulation::new),
+    /** The same, while an operator keeps mending the disturbed twin's cells to what they are. */
+    MENDED_TWINS(TwinsSimulation::withMends),
+    /** Twins whose chain ends in a deduplication, an outer join or a ranking, or that also join or rank tables. */
+    OPERATOR_TWINS(TwinsSimulation::withAnExtra),
+    /** A new job with an end, or the heir of a disturbed twin, does the rest of the script. It must have every answer when it ends. */
+    ENDED_TWINS(TwinsSimulation::withAnEnd),
 
     /** A new job loads a table that may have gained partitions, from replicas that have been compacted differently. */
     TABLES(TableSimulation::new),

@@ -1,6 +1,7 @@
 package dev.tidewater.verify.sim;
 
 import dev.tidewater.verify.sim.cluster.Scenario;
+import dev.tidewater.verify.sim.world.BrokerSize;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.LevelChange;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -25,7 +26,11 @@ abstract class Simulation {
         Dice dice = new Dice(seed).fork();
         this.seed = seed;
         this.scenario = draw.apply(dice.fork());
-        this.world = World.create(dice, levelChange);
+        this.world = World.create(dice, levelChange, BrokerSize.ofSeed(seed));
+        // A miss that the page cache answers parks no call, and most seeds should park many.
+        if (seed % 3 == 2) {
+            world.weather().cachePages(0.9, new Dice(~seed));
+        }
     }
 
     /** Throws a {@code Violation} if a promise is broken. */

@@ -16,6 +16,7 @@ import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.controller.starts.StartAt;
 import dev.tidewater.engine.keyspace.KeyGroups;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Remedy;
@@ -169,6 +170,29 @@ class BroadcastStagesTest {
         IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
         job.world.timeline().runFor(300 * Timeline.MILLIS);
         wake.run();
+        job.pass(20);
+
+        assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);
+    }
+
+    /** The worker is never paused. The second partition cannot be read until both of the other's events have gone on. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 30, 60, 90})
+    void soItDoesIfOnePartitionIsReadLate(int phaseMillis) {
+        Staged job = new Staged(Shape.KEY_BY);
+        job.cluster.pinFeatureLevel(2);
+        onTwoPartitions(job).world.timeline().runFor(phaseMillis * Timeline.MILLIS);
+        job.order(new Remedy.RaiseFeatureLevel(Optional.of(3)));
+        job.pass(30);
+
+        Runnable mend = job.cluster.kafka().stalls().fail(new Partition(StagedCounts.INPUT, 1));
+        job.pass(1);
+        IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
+        job.pass(1);
+        job.price("key", "2");
+        IntStream.range(0, 2).forEach(partition -> sendThrough(job, partition, "ann"));
+        job.pass(1);
+        mend.run();
         job.pass(20);
 
         assertThat(job.counts()).containsExactly(1L, 1L, 2L, 2L);

@@ -4,15 +4,19 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Service;
 import dev.tidewater.api.ServiceException;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.ProcessFunction;
+import dev.tidewater.api.flow.WindowUpdate;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.cluster.Machine;
@@ -21,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +36,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Three partitions meet under a few keys before a lookup, while workers pause, die and hand ranges over, and savepoints are taken. The price
  * rises once in each round, and every partition then gets some events. Each must see the price of its round, and each window that of the
  * round which closed it. If no node ran in that round, the window sees the price of the round in which one was back.
+ *
+ * <p>Some shapes also have alarms or early results, which go through the lookup and are then dropped. They must not change what the others see.
  */
 class BroadcastTurnsTest {
     private static final int PARTITIONS = 3;
@@ -41,6 +48,12 @@ class BroadcastTurnsTest {
     /** An event and a result are a round times this, and a number below it. */
     private static final long ROUND = 1_000_000;
 
+    /** That of an alarm or an early result. */
+    private static final String NO_NUMBER = "0";
+
+    /** A new shape must not change the seeds of the others. */
+    private static final int SEEDS_PER_RUN = 8;
+
     enum Shape {
         KEY_BY,
         KEY_BY_AND_SERVICE,
@@ -49,7 +62,13 @@ class BroadcastTurnsTest {
         JOIN_AND_KEY_BY,
         KEY_BY_AND_WINDOW,
         TWO_KEY_BYS_AND_WINDOW,
-        WINDOW_BETWEEN_KEY_BYS;
+        WINDOW_BETWEEN_KEY_BYS,
+        ALARMS,
+        ALARMS_AND_KEY_BY,
+        KEY_BY_AND_ALARMS,
+        ALARMS_BETWEEN_KEY_BYS,
+        ALARMS_AND_WINDOW,
+        KEY_BY_AND_EARLY_WINDOW;
 
         boolean hasWindow() {
             return name().contains("WINDOW");
@@ -74,8 +93,15 @@ class BroadcastTurnsTest {
                     counted(merged)
                             .keyBy(_ -> "all", Codecs.STRING, Codecs.STRING)
                             .process("passed", (_, value, _, out) -> out.accept(value));
+                case ALARMS -> withAlarms(events.byKey(Codecs.STRING));
+                case ALARMS_AND_KEY_BY -> inOrder("second", merged(withAlarms(events.byKey(Codecs.STRING))));
+                case KEY_BY_AND_ALARMS -> withAlarms(merged);
+                case ALARMS_BETWEEN_KEY_BYS -> inOrder("second", merged(withAlarms(merged)));
+                case ALARMS_AND_WINDOW -> countedButForAlarms(merged(withAlarms(events.byKey(Codecs.STRING))));
+                case KEY_BY_AND_EARLY_WINDOW -> countedEarly(merged);
             };
             before.join(PRICES, _ -> "key", (value, row) -> priceOf(row) * ROUND + Long.parseLong(value) % ROUND)
+                    .filter(result -> result % ROUND != 0)
                     .to(COUNTS);
             super(pipeline.job());
         }
@@ -93,7 +119,9 @@ class BroadcastTurnsTest {
         return flow.<String>process(name, (_, value, context, out) -> {
                     long number = Long.parseLong(value);
                     ValueSpec<Long> own = last.get((int) (number % PARTITIONS));
-                    if (number > context.state(own).orElse(0L)
+                    if (value.equals(NO_NUMBER)) {
+                        out.accept(value);
+                    } else if (number > context.state(own).orElse(0L)
                             && !context.timers().isLate(context.timestampMillis())) {
                         context.state(own).set(number);
                         out.accept(value);
@@ -125,11 +153,44 @@ class BroadcastTurnsTest {
                 .map(window -> "" + window.value());
     }
 
+    private static Flow<String, String> countedButForAlarms(KeyedFlow<String, String> flow) {
+        return flow.window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
+                .aggregate("window", Aggregate.<String>sum(value -> value.equals(NO_NUMBER) ? 0 : 1))
+                .map(window -> "" + window.value());
+    }
+
+    private static Flow<String, String> countedEarly(KeyedFlow<String, String> flow) {
+        return flow.window(Windows.tumbling(Duration.ofMillis(WINDOW_MILLIS)))
+                .withUpdates()
+                .earlyEvery(Duration.ofMillis(20))
+                .aggregate("window", Aggregate.count())
+                .map(update -> update.kind() == WindowUpdate.Kind.EARLY ? NO_NUMBER : "" + update.value());
+    }
+
+    private static Flow<String, String> withAlarms(KeyedFlow<String, String> flow) {
+        return flow.process("alarms", new Alarms());
+    }
+
+    /** Every fifth event sets an alarm that is due at once, and each of the others one that falls due up to four seconds later. */
+    private record Alarms() implements ProcessFunction<String, String, String> {
+        @Override
+        public void process(String key, String value, Context context, Consumer<String> out) {
+            long delayMillis = Long.parseLong(value) % 5 * 950;
+            context.timers().set(Timer.inProcessingTime(context.timers().nowMillis() + delayMillis));
+            out.accept(value);
+        }
+
+        @Override
+        public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
+            out.accept(NO_NUMBER);
+        }
+    }
+
     static Stream<Arguments> runs() {
         return IntStream.rangeClosed(1, Integer.getInteger("seeds", 1))
                 .boxed()
                 .flatMap(seed -> Stream.of(Shape.values())
-                        .map(shape -> Arguments.of(shape, seed * Shape.values().length + shape.ordinal())));
+                        .map(shape -> Arguments.of(shape, seed * SEEDS_PER_RUN + shape.ordinal())));
     }
 
     @ParameterizedTest

@@ -70,6 +70,18 @@ class BroadcastWaitsTest {
     }
 
     @Test
+    void soDoesOneThatArrivesWhileTheTableIsOffline() {
+        job.price("key", "2");
+        Runnable mendTable = job.cluster.kafka().takeOffline(StagedPrices.ROWS);
+        sendThrough(0, "sound");
+        mendTable.run();
+        job.pass(10);
+
+        mend();
+        assertThat(job.counts()).containsExactly(1L, 1L, 2L);
+    }
+
+    @Test
     void anAnswerLetsThemGoOnUntilItIsWithdrawn() {
         changeThePriceAndSend();
 

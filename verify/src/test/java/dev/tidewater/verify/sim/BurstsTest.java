@@ -40,6 +40,24 @@ class BurstsTest extends StagedMaps {
     }
 
     @Test
+    void oneKeysEventsWaitSideBySideIfEachBeginsInItsMap() {
+        startWithColdMaps(1, 250_000);
+        readsTheMapFirst = true;
+        moveToAnotherWorker();
+        send(0, 0, 1);
+        millisUntilAnswered();
+        long parkedBefore = world.coverage().count(CoverageMark.CALL_PARKED);
+
+        for (long event = 1; event <= BURST; event++) {
+            send(0, event * 8_000, 1);
+        }
+
+        assertThat(millisUntilAnswered()).isLessThan(6 * ROUND_TRIP_MILLIS);
+        assertThat(world.coverage().count(CoverageMark.CALL_PARKED) - parkedBefore)
+                .isLessThan(5);
+    }
+
+    @Test
     void aLongBurstBringsEvenALargeMap() {
         startWithColdMaps(1, 250_000);
         moveToAnotherWorker();
@@ -108,8 +126,8 @@ class BurstsTest extends StagedMaps {
         IntStream.range(10, 30).forEach(key -> send(key, 500, 1));
         millisUntilAnswered();
 
-        // Only the first call starts in its turn, and so finds its misses one by one.
-        assertThat(loadsByAnswer).containsExactly(1, 2 * 19, 1);
+        // The first event comes in a read of its own.
+        assertThat(loadsByAnswer).containsExactly(2, 2 * 19);
     }
 
     private void sendBursts(int keys, int entries) {

@@ -207,8 +207,8 @@ class DeletedRowsTest {
 
     /** Lets the scan for tombstones through, and then gives the range nothing but the first record. */
     abstract static class HeldLoad extends StagedRows {
-        /** One that begins the scan, and the scan's own two. */
-        private static final int READS_BEFORE_THE_LOAD = 3;
+        /** The range's first read only begins the scan. */
+        private static final int READS_BEFORE_THE_LOAD = 1;
 
         private boolean isHeld = true;
         private int reads;
@@ -219,7 +219,14 @@ class DeletedRowsTest {
 
         void holdTheLoadAfterOneRow() {
             cluster.tap((_, ports) -> CompactedTableTest.readingOnlyTheFirst(
-                    ports, ROWS, () -> isHeld && ++reads > READS_BEFORE_THE_LOAD));
+                    ports, ROWS, () -> isHeld && !isScanning() && ++reads > READS_BEFORE_THE_LOAD));
+        }
+
+        /** How many reads the scan takes depends on where the simulated broker cuts them. */
+        private static boolean isScanning() {
+            return StackWalker.getInstance()
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getClassName().endsWith(".DeletedRows")));
         }
 
         void readOn() {

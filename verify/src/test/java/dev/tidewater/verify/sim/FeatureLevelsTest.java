@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.engine.controller.log.ControlRecord;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.FeatureStatus;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.RemedyAnswer;
@@ -21,9 +22,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tidewater itself is upgraded under a running job. The older build supports level 0 only, unless a test takes its level. */
+/** Tidewater itself is upgraded under a running job. The older build supports level 1 only, unless a test takes its level. */
 class FeatureLevelsTest extends StagedJob {
-    private static final FeatureLevels OLDER = new FeatureLevels(0, 0);
+    private static final FeatureLevels OLDER = new FeatureLevels(1, 1);
     private static final FeatureLevels NEWER = FeatureLevels.OF_THIS_BUILD;
 
     // The format versions at level 0, which are the only ones that f82a90be reads.
@@ -60,7 +61,7 @@ class FeatureLevelsTest extends StagedJob {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
+    @ValueSource(ints = {1, 2})
     void aPinnedJobKeepsTheOlderFormatsUntilAnOperatorRaisesIt(int level) {
         cluster.pinFeatureLevel(level);
         startAndServeEveryKey();
@@ -82,9 +83,9 @@ class FeatureLevelsTest extends StagedJob {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, level 0", "1, levels 0 to 1", "2, levels 0 to 2"})
+    @CsvSource({"1, level 1", "2, levels 1 to 2"})
     void theLevelRisesByItselfOnlyOnceTheLastWorkerIsReplaced(int level, String supported) {
-        cluster.installTidewater(_ -> new FeatureLevels(0, level));
+        cluster.installTidewater(_ -> new FeatureLevels(1, level));
         startAndServeEveryKey();
         cluster.installTidewater(_ -> NEWER);
         Machine last = cluster.workers().getLast();
@@ -103,7 +104,7 @@ class FeatureLevelsTest extends StagedJob {
 
     @Test
     void aStandbyHoldsTheLevelWhileItIsOlderOrPinnedOrSilent() {
-        cluster.pinFeatureLevel(0);
+        cluster.pinFeatureLevel(1);
         startAndServeEveryKey();
         cluster.unpinFeatureLevel();
         Machine standby = cluster.controllers().getLast();
@@ -113,13 +114,13 @@ class FeatureLevelsTest extends StagedJob {
 
         cluster.installTidewater(_ -> OLDER);
         restart(standby);
-        assertHeld(standby.address(0) + " supports only feature level 0");
+        assertHeld(standby.address(0) + " supports only feature level 1");
         assertThat(raise(Optional.empty(), true).kind()).isEqualTo(RemedyAnswer.Kind.REFUSED);
 
         cluster.installTidewater(_ -> NEWER);
-        cluster.pinFeatureLevel(0);
+        cluster.pinFeatureLevel(1);
         restart(standby);
-        assertHeld(standby.address(0) + " has --feature-level 0");
+        assertHeld(standby.address(0) + " has --feature-level 1");
 
         cluster.unpinFeatureLevel();
         restart(standby);
@@ -136,7 +137,7 @@ class FeatureLevelsTest extends StagedJob {
         cluster.addWorker("older");
         await("the refusal", () -> !lastWords.isEmpty());
 
-        assertThat(lastWords.getFirst()).contains("supports feature level 0, but the job is at level 3");
+        assertThat(lastWords.getFirst()).contains("supports feature level 1, but the job is at level 3");
         await(
                 "the status to say so",
                 () -> operator.status().orElseThrow().problems().toString().contains("older was refused"));
@@ -163,12 +164,12 @@ class FeatureLevelsTest extends StagedJob {
         world.timeline().runFor(30 * SECONDS);
 
         assertThat(written).isEmpty();
-        assertThat(answers.toString()).contains("supports feature level 0, but the job is at level 3");
+        assertThat(answers.toString()).contains("supports feature level 1, but the job is at level 3");
     }
 
     @Test
     void aPinnedLeaderFinishesTheRaiseThatItsPredecessorBegan() {
-        cluster.pinFeatureLevel(0);
+        cluster.pinFeatureLevel(1);
         startAndServeEveryKey();
 
         operator.client().remedy(new Remedy.RaiseFeatureLevel(Optional.of(3)), true, _ -> {
@@ -181,19 +182,46 @@ class FeatureLevelsTest extends StagedJob {
         assertThat(commitFormats).endsWith(JOURNAL_FORMAT + 3);
     }
 
+    /** In the middle of a move, the store gets no copy of the control state until workers have ended that move. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aJobAtLevelZeroIsRaisedBeforeItProcessesThoughItStoppedInAMove(boolean workersKeepTheirIds) {
+        cluster.installTidewater(_ -> new FeatureLevels(0, 0));
+        startAndServeEveryKey();
+        operator.client().save("", _ -> {});
+        operator.client()
+                .command(new Command.Rescale(1), _ -> cluster.machines().forEach(Machine::kill));
+        await("the stop", () -> cluster.machines().stream().noneMatch(Machine::alive));
+        world.timeline().runFor(SECONDS);
+        commitFormats.clear();
+
+        cluster.installTidewater(_ -> NEWER);
+        cluster.pinFeatureLevel(1);
+        cluster.controllers().forEach(cluster::boot);
+        if (workersKeepTheirIds) {
+            cluster.workers().forEach(cluster::boot);
+        } else {
+            cluster.addWorker("newer");
+        }
+        serveEveryKey();
+
+        assertThat(features().level()).isOne();
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 1);
+    }
+
     @Test
     void aLevelIsNeitherLoweredNorRaisedBeyondTheBuild() {
         startAndServeEveryKey();
 
         assertThat(raise(Optional.of(0), true).text()).contains("never lowered");
-        assertThat(raise(Optional.of(4), true).text()).contains("supports only feature levels 0 to 3");
+        assertThat(raise(Optional.of(4), true).text()).contains("supports only feature levels 1 to 3");
         world.timeline().runFor(10 * SECONDS);
         assertThat(features().level()).isEqualTo(3);
     }
 
     private void assertHeld(String why) {
         world.timeline().runFor(60 * SECONDS);
-        assertThat(features().level()).isZero();
+        assertThat(features().level()).isOne();
         assertThat(features().waiting().orElseThrow()).contains(why);
     }
 

@@ -45,8 +45,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new job loads a table with a past. A row is a number, and each use gives its key's row, or 0 if there is none. */
 class GrownTableTest {
@@ -249,10 +247,9 @@ class GrownTableTest {
             assertRowsAreRight();
         }
 
-        @ParameterizedTest
-        @ValueSource(ints = {0, 1})
-        void keepsNoDeletedRowIfABetterCleanedReplicaTakesOverDuringItsLoad(int featureLevel) {
-            cluster.pinFeatureLevel(featureLevel);
+        @Test
+        void keepsNoDeletedRowIfABetterCleanedReplicaTakesOverDuringItsLoad() {
+            cluster.pinFeatureLevel(1);
             grow(1);
             write(_ -> true, 1L);
             Entry filler =
@@ -265,10 +262,6 @@ class GrownTableTest {
                 }
             });
             startOneWorker();
-            if (featureLevel == 0) {
-                // The load was planned at level 0, but a join runs only above it.
-                order(new Remedy.RaiseFeatureLevel(Optional.of(1)));
-            }
 
             assertThat(hasElected).isTrue();
             assertRowsAreRight();

@@ -202,7 +202,8 @@ class HeldBackOutputTest {
         OutputWatch watch =
                 OutputWatch.start(ports, List.of(new OutputTopic(OUTPUT.topic(), 1)), Duration.ofHours(1), () -> {});
         world.timeline().runFor(100 * MILLIS);
-        assertThat(watch.isReady(true)).isTrue();
+        assertThat(watch.isReady()).isTrue();
+        assertThat(watch.floorOf(OUTPUT)).isPresent();
         Publisher publisher = Publisher.ofOwnTerm(ports, JOURNAL, PRODUCER, watch, check, () -> {});
         publisher.wasUnfencedAt(AbsenceProof.now(ports));
         return publisher;

@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Partitioner;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.world.Weather;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -273,6 +279,77 @@ class JoinWindowsTest extends StagedPrices {
         assertHealthyWith(1L, 1L);
     }
 
+    @Test
+    void byArrivalAnEventThatIsReadAfterALaterChangeDoesNotSeeIt() {
+        goBy(JoinOrder.ARRIVAL);
+
+        readAChangeBeforeHearingOfALeapAndAnEarlierEventAfterwards(0);
+
+        assertHealthyWith(1L);
+    }
+
+    @Test
+    void norDoesItIfTheJobsClockLeapsInBetween() {
+        goBy(JoinOrder.ARRIVAL);
+
+        readAChangeBeforeHearingOfALeapAndAnEarlierEventAfterwards(12_000);
+
+        assertHealthyWith(1L);
+    }
+
+    @Test
+    void norIfTheTicksGoOfflineWithTheInput() {
+        goBy(JoinOrder.ARRIVAL);
+
+        readAChangeBeforeHearingOfALeapAndAnEarlierEventAfterwards(12_000, () -> {
+            Runnable mend = cluster.kafka().takeOffline(Cluster.TOPICS.ticks());
+            // The worker must have confirmed the table's end again, or the change would wait for the ticks.
+            pass(2);
+            return mend;
+        });
+
+        assertThat(problems()).isEmpty();
+        KnownBug.expectFailure("JQ1", "[2L]", () -> assertThat(laterResults()).containsExactly(1L));
+    }
+
+    @Test
+    void byStampsSuchALeapDoesNoHarm() {
+        goBy(JoinOrder.STAMPS);
+
+        readAChangeBeforeHearingOfALeapAndAnEarlierEventAfterwards(12_000);
+
+        assertHealthyWith(1L);
+    }
+
+    @Test
+    void byArrivalARestartWithoutTheTicksGivesNoLaterRow() {
+        goBy(JoinOrder.ARRIVAL);
+
+        restartWithoutTicksAfterALeapOf(0);
+
+        assertHealthyWith(1L, 1L);
+    }
+
+    @Test
+    void norDoesItIfTheJobsClockHadLeapt() {
+        goBy(JoinOrder.ARRIVAL);
+
+        restartWithoutTicksAfterALeapOf(120_000);
+
+        assertThat(problems()).isEmpty();
+        KnownBug.expectFailure(
+                "JQ1", "[1L, 2L]", () -> assertThat(laterResults()).containsExactly(1L, 1L));
+    }
+
+    @Test
+    void byStampsSuchARestartDoesNoHarm() {
+        goBy(JoinOrder.STAMPS);
+
+        restartWithoutTicksAfterALeapOf(120_000);
+
+        assertHealthyWith(1L, 1L);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"NONE", "FAILOVER", "RESTORE"})
     void anEventThatMayHaveOutlivedADeletedRowIsAQuestion(Outage afterTheSweep) {
@@ -311,6 +388,65 @@ class JoinWindowsTest extends StagedPrices {
         pass(15);
 
         assertThat(problems().toString()).contains("no longer has the row");
+    }
+
+    private void readAChangeBeforeHearingOfALeapAndAnEarlierEventAfterwards(long leapMillis) {
+        readAChangeBeforeHearingOfALeapAndAnEarlierEventAfterwards(leapMillis, () -> () -> {});
+    }
+
+    /**
+     * The controllers see the event arrive seconds before the change, and both have sound timestamps.
+     *
+     * @param furtherFault begins with the input's outage, and returns what ends it
+     */
+    private void readAChangeBeforeHearingOfALeapAndAnEarlierEventAfterwards(
+            long leapMillis, Supplier<Runnable> furtherFault) {
+        Set<String> worker = Set.of(cluster.workers().getFirst().host());
+        Set<String> controllers =
+                cluster.controllers().stream().map(Machine::host).collect(Collectors.toSet());
+        Runnable hearControllers = world.weather().cut(controllers, worker);
+        restart(cluster.controllers());
+        cluster.controllers().forEach(each -> each.loop().setWallSkewMillis(leapMillis));
+        pass(10);
+
+        Runnable hearKafka = world.weather().cut(Set.of(Weather.KAFKA), worker);
+        produce(INPUT, 0, 0);
+        world.timeline().runFor(300 * MILLIS);
+        Runnable mendInput = cluster.kafka().takeOffline(INPUT);
+        hearKafka.run();
+        Runnable mendFurtherFault = furtherFault.get();
+        pass(2);
+        price("key", "2");
+
+        hearControllers.run();
+        pass(3);
+        mendFurtherFault.run();
+        mendInput.run();
+        pass(20);
+    }
+
+    /** The second event arrives while the worker is away, and is read after a change that came 16 s later. */
+    private void restartWithoutTicksAfterALeapOf(long leapMillis) {
+        Machine worker = cluster.workers().getFirst();
+        worker.loop().setWallSkewMillis(leapMillis);
+        use("key");
+        worker.loop().setWallSkewMillis(0);
+        pass(20);
+        worker.kill();
+        pass(2);
+        use("key");
+        cluster.controllers().forEach(Machine::kill);
+
+        Runnable mendTicks = cluster.kafka().takeOffline(Cluster.TOPICS.ticks());
+        Runnable mendInput = cluster.kafka().takeOffline(INPUT);
+        cluster.boot(cluster.controllers().getFirst());
+        cluster.boot(worker);
+        pass(15);
+        price("key", "2");
+        mendTicks.run();
+        pass(5);
+        mendInput.run();
+        pass(30);
     }
 
     /** It was sent while the row was 1, and is no backfill. */

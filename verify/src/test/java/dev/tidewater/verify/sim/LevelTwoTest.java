@@ -45,4 +45,21 @@ class LevelTwoTest {
 
         job.eventsThatAreStartedAheadOfTheirTurnAreNeitherLostNorShownAnOldTable();
     }
+
+    @Test
+    void aLookupBehindAWaitingCallIsNotStartedUntilItsTableIsConfirmed() {
+        LookupsAheadTest job = new LookupsAheadTest();
+        job.staged.cluster.pinFeatureLevel(2);
+
+        job.anEventBehindAWaitingCallIsNotStartedUntilItsTableIsConfirmed();
+    }
+
+    @Test
+    void aTimerWaitsForATableThatCannotBeRead() {
+        BroadcastFaultsTest job = new BroadcastFaultsTest();
+        job.cluster.pinFeatureLevel(2);
+        job.start();
+
+        job.eventsAndTimersWaitForATableThatCannotBeReadAndTheStatusNamesIt();
+    }
 }

@@ -24,6 +24,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -65,7 +66,11 @@ class LookupsAfterAGrowthTest {
                     .process("reminder", new Reminder())
                     .join(PRICES, _ -> "key", (millis, row) -> Long.parseLong(millis) * PER_ROUND + priceOf(row))
                     .to(COUNTS);
-            super(pipeline.job());
+            this(pipeline.job(), partitions);
+        }
+
+        Staged(Job job, int partitions) {
+            super(job);
             startOneWorker();
             pass(10);
             cluster.kafka().grow(INPUT, partitions);
@@ -102,6 +107,15 @@ class LookupsAfterAGrowthTest {
             }
         }
 
+        /** As a sender does that has yet to learn of the growth. */
+        void sendHome(String key, String value) {
+            Entry stale = new Entry(Codecs.STRING.encode(key), Codecs.STRING.encode(value), List.of());
+            cluster.kafka()
+                    .partitions(INPUT)
+                    .getFirst()
+                    .produce(List.of(stale), world.timeline().wallMillis(), 0);
+        }
+
         Staged withLargeRecordsIn(int... partitions) {
             List<String> keys = IntStream.of(partitions).mapToObj(this::keyIn).toList();
             cluster.kafka()
@@ -124,6 +138,28 @@ class LookupsAfterAGrowthTest {
     @Test
     void soTheyDoBehindAKeyBy() {
         assertBacklogsAreLikeCalm(outage -> new Staged(true).resultsOf(outage));
+    }
+
+    /**
+     * A change and a late event follow each round by just over a tick. That gives the late event a cut of its own, but no proof that the added
+     * partition's event came first. So in a backlog it goes ahead of that one, while the range's watermark is still a round behind.
+     */
+    @Test
+    void aLateEventThatIsTakenEarlyHoldsUpNoTimerBehindAKeyBy() {
+        assertBacklogsAreLikeCalm(List.of(5 * PER_ROUND + 10, -5 * PER_ROUND + 12), outage -> {
+            Staged job = new Staged(true);
+            job.during(outage, () -> {
+                for (int round = 2; round <= ROUNDS; round++) {
+                    job.price("key", "" + 2 * round);
+                    job.sendEventsOf(round);
+                    job.world.timeline().runFor(120 * Timeline.MILLIS);
+                    job.produce(StagedJoin.ROWS, 2 * round + 1, 0);
+                    job.send(job.keyIn(0), LATE);
+                    job.pass(1);
+                }
+            });
+            return job.results();
+        });
     }
 
     @Test
@@ -183,6 +219,60 @@ class LookupsAfterAGrowthTest {
         });
     }
 
+    /** The job has neither timers nor event time. */
+    @ParameterizedTest
+    @EnumSource(names = {"NONE", "PAUSE", "FAILOVER"})
+    void aSenderThatHasYetToLearnOfTheGrowthGivesNoOtherEventALaterRow(StagedPrices.Outage outage) {
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(Job.reading(StagedCounts.INPUT, Codecs.STRING, Codecs.STRING))
+                .byKey(Codecs.STRING)
+                .reduce("last", (_, round) -> round)
+                .join(
+                        StagedPrices.PRICES,
+                        _ -> "key",
+                        (round, row) -> Long.parseLong(round) * PER_ROUND + StagedPrices.priceOf(row))
+                .to(StagedCounts.COUNTS);
+        Staged job = new Staged(pipeline.job(), 2);
+        job.during(outage, () -> {
+            for (int round = 2; round <= ROUNDS; round++) {
+                job.price("key", "" + round);
+                if (round % 2 == 0) {
+                    job.sendHome(job.keyIn(1), "" + round);
+                } else {
+                    job.send(job.keyIn(1), "" + round);
+                }
+                job.pass(1);
+            }
+        });
+
+        assertThat(job.results())
+                .containsExactlyElementsOf(IntStream.rangeClosed(2, ROUNDS)
+                        .mapToObj(round -> round * PER_ROUND + round)
+                        .toList());
+    }
+
+    /** The ends have been quiet, so the last tick is old. The range reads the new partition's first record before the next one is written. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 25, 50, 75})
+    void aSlowSendersFirstEventAfterAGrowthMissesNoChange(int phaseMillis) {
+        Staged job = new Staged(false);
+        job.world.timeline().runFor(phaseMillis * Timeline.MILLIS);
+        job.cluster.kafka().grow(StagedCounts.INPUT, 4);
+        job.produce(StagedJoin.ROWS, 2, 0);
+        job.world.timeline().runFor(5 * Timeline.MILLIS);
+        for (int partition = 0; partition < 4; partition++) {
+            Entry event = new Entry(Codecs.STRING.encode(job.keyIn(partition)), Codecs.STRING.encode("7"), List.of());
+            job.cluster
+                    .kafka()
+                    .partitions(StagedCounts.INPUT)
+                    .get(partition)
+                    .produce(List.of(event), job.world.timeline().wallMillis() - 300, 0);
+        }
+        job.pass(10);
+
+        assertThat(job.results()).hasSize(4).containsOnly(7 * PER_ROUND + 2);
+    }
+
     /** Its first event has a sender that has yet to learn of the growth, and lies behind more than one read takes. */
     @Test
     void aMovedKeysEventsKeepTheirOrder() {
@@ -190,12 +280,7 @@ class LookupsAfterAGrowthTest {
         job.send(job.keyIn(0), LATE);
         job.during(StagedPrices.Outage.PAUSE, () -> {
             IntStream.range(0, 400).forEach(_ -> job.send(job.keyIn(0), LATE.repeat(100_000)));
-            Entry stale = new Entry(Codecs.STRING.encode(job.keyIn(1)), Codecs.STRING.encode("7"), List.of());
-            job.cluster
-                    .kafka()
-                    .partitions(StagedCounts.INPUT)
-                    .getFirst()
-                    .produce(List.of(stale), job.world.timeline().wallMillis(), 0);
+            job.sendHome(job.keyIn(1), "7");
             job.send(job.keyIn(1), "8");
         });
 
@@ -276,9 +361,14 @@ class LookupsAfterAGrowthTest {
     }
 
     private static void assertBacklogsAreLikeCalm(Function<StagedPrices.Outage, List<Long>> results) {
+        assertBacklogsAreLikeCalm(List.of(5 * PER_ROUND + 5, -5 * PER_ROUND + 6), results);
+    }
+
+    private static void assertBacklogsAreLikeCalm(
+            List<Long> someOfCalm, Function<StagedPrices.Outage, List<Long>> results) {
         List<Long> calm = results.apply(StagedPrices.Outage.NONE);
 
-        assertThat(calm).contains(5 * PER_ROUND + 5, -5 * PER_ROUND + 6);
+        assertThat(calm).containsAll(someOfCalm);
         for (StagedPrices.Outage outage : List.of(StagedPrices.Outage.PAUSE, StagedPrices.Outage.FAILOVER)) {
             assertThat(results.apply(outage)).as("after a %s", outage).containsExactlyInAnyOrderElementsOf(calm);
         }

@@ -7,14 +7,14 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.ValueSpec;
-import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.faults.LongAbsence;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** An output whose readers drop repeats needs no operator when nothing shows whether a result was written. */
@@ -23,14 +23,18 @@ class OutputIdsTest extends StagedCounts {
     private static final ValueSpec<Long> COUNT = new ValueSpec<>("count", Codecs.LONG);
 
     OutputIdsTest() {
-        super(Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
+        super(countingTo(WITH_IDS));
+    }
+
+    private static Job countingTo(Output<String, Long> output) {
+        return Job.reading(INPUT, Codecs.STRING, Codecs.STRING)
                 .keeping(COUNT)
-                .writing(WITH_IDS)
+                .writing(output)
                 .process((key, _, context) -> {
                     long count = context.state(COUNT).orElse(0L) + 1;
                     context.state(COUNT).set(count);
-                    context.emit(WITH_IDS, key, count);
-                }));
+                    context.emit(output, key, count);
+                });
     }
 
     @Test
@@ -49,14 +53,13 @@ class OutputIdsTest extends StagedCounts {
     }
 
     @Test
-    void aResultThatWasCommittedWithNoIdIsNotSentAgainOnceIdsAreInForce() {
-        cluster.pinFeatureLevel(0);
+    void aResultThatWasCommittedWithNoIdIsNotSentAgainByCodeThatGivesIds() {
+        cluster.deploy(() -> new Cluster.Build(countingTo(COUNTS), "", Assertions::fail), (_, _) -> {});
         startAndCountTwo();
+        cluster.deploy(() -> new Cluster.Build(cluster.job(), "", Assertions::fail), (_, _) -> {});
 
         killAsTheThirdIsWrittenAndEmptyTheOutput();
-        pass(20);
-        order(new Remedy.RaiseFeatureLevel(Optional.empty()));
-        pass(60);
+        pass(80);
 
         assertRight(3);
         assertThat(ids()).isEmpty();

@@ -41,7 +41,7 @@ class RecordsInPartsTest {
     private final List<String> events = new ArrayList<>();
     private final List<byte[]> stored = new ArrayList<>();
     private Predicate<JournalRecord.Part> getsThrough = _ -> true;
-    private int featureLevel = 1;
+
     private final Ports ports = LogTap.around(
             new Ports(
                     loop,
@@ -63,7 +63,7 @@ class RecordsInPartsTest {
         kafka.grow(JOURNAL.topic(), 1);
         kafka.setMaxMessageBytes(JOURNAL.topic(), 1 << 20);
         kafka.observe((_, _, entry) -> stored.add(entry.value()));
-        writer.allowParts(TERM.number(), () -> featureLevel, piece -> new JournalRecord.Part(TERM, 0, piece));
+        writer.allowParts(TERM.number(), () -> 1, piece -> new JournalRecord.Part(TERM, 0, piece));
     }
 
     @Test
@@ -90,13 +90,12 @@ class RecordsInPartsTest {
 
     @Test
     void aRecordThatNoReaderCouldReadIsNotSentWhole() {
-        featureLevel = 0;
         kafka.setMaxMessageBytes(JOURNAL.topic(), 30 << 20);
 
         append(1, 21 << 20);
 
-        assertThat(stored).isEmpty();
-        assertThat(events).isEmpty();
+        assertThat(stored).hasSizeGreaterThan(1);
+        assertThat(scanFrom(0)).containsExactly("1 from 0");
     }
 
     @Test
@@ -175,19 +174,6 @@ class RecordsInPartsTest {
         append(2, THREE_PARTS);
 
         assertThat(events).containsExactly("counted from 0", "counted from 3");
-    }
-
-    @Test
-    void aRecordWaitsForTheFeatureLevelAndSaysWhy() {
-        featureLevel = 0;
-        append(1, THREE_PARTS);
-        assertThat(stored).isEmpty();
-        assertThat(writer.problem().orElseThrow().text()).contains("max.message.bytes=17825792");
-
-        featureLevel = 1;
-        world.timeline().runFor(5 * SECONDS);
-
-        assertThat(events).containsExactly("counted from 0");
     }
 
     private void replaceAnAcknowledgedPartWith(JournalRecord other) {

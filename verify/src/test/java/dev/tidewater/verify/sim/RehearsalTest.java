@@ -14,6 +14,7 @@ import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.verify.sim.clients.Operator;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -80,7 +81,13 @@ class RehearsalTest {
         Operator operator = new Operator(world, scenario, cluster, Optional::empty);
         world.timeline().runFor(5 * Timeline.SECONDS);
         operator.client().command(new Command.Rescale(1), _ -> {});
-        world.timeline().runFor(10 * Timeline.SECONDS);
+        // Only a key whose read has waited is rehearsed, so this one's count is to be only on the disk.
+        send("key", "begin");
+        world.timeline()
+                .runFor(scenario.settings().snapshotAge().plusSeconds(10).toNanos());
+        cluster.workers().forEach(Machine::kill);
+        cluster.workers().forEach(cluster::boot);
+        world.timeline().runFor(30 * Timeline.SECONDS);
         send("other", "wait");
         for (String event : events) {
             send("key", event);
@@ -91,6 +98,10 @@ class RehearsalTest {
     private void process(String event, Context context) {
         if (event.equals("wait")) {
             IntStream.range(0, 20).forEach(_ -> takeTime(context));
+            return;
+        }
+        if (event.equals("begin")) {
+            context.state(COUNT).set(0L);
             return;
         }
         if (event.equals("note")) {

@@ -11,7 +11,6 @@ import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.cluster.Scenario;
 import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.verify.sim.world.Weather;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -88,7 +87,8 @@ class RestartsTest extends StagedJob {
     @Test
     void aWorkerThatComesBackWhileItsFailoverIsUnderWayEndsIt() {
         Machine worker = firstOwner();
-        Runnable mend = world.weather().raise(Weather.Mishap.STORE_SLOW, 1);
+        // The heirs cannot land without these, however long the worker takes to come back.
+        Runnable mend = cluster.store().refuse(cluster.store().runs()::contains);
         worker.kill();
         await("the failover", () -> status().plan().number() > firstPlan);
         cluster.boot(worker);

@@ -8,6 +8,7 @@ import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.checkpoint.Restatement;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.world.Timeline;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class SavedWorkingSetTest {
     private static final int KEYS = 100;
     private static final int PLACE = 500;
+    private static final long SLOW_REQUEST_MILLIS = 2_000;
     private static final Settings SETTINGS =
             Sizes.settings(Settings.DEFAULTS.commitBytes(), Settings.DEFAULTS.cacheBytes(), 1 << 20);
 
@@ -51,6 +53,26 @@ class SavedWorkingSetTest {
             runMillis(2_000);
 
             assertThat(countersOfOwner().misses()).isZero();
+        }
+
+        @Test
+        void aFailoverWaitsForOneRequestToASlowStore() {
+            use(0, KEYS);
+            runMillis(60_000);
+            for (int round = 0; round < 3; round++) {
+                use(0, KEYS);
+                runMillis(35_000);
+            }
+            long restored = count(CoverageMark.WORKING_SET_RESTORED);
+
+            cluster.store().slowDown(SLOW_REQUEST_MILLIS * Timeline.MILLIS);
+            owner().kill();
+            for (int key = 0; key < KEYS; key++) {
+                send(key, PLACE, 1);
+            }
+
+            assertThat(millisUntilAnswered()).isBetween(SLOW_REQUEST_MILLIS, 2 * SLOW_REQUEST_MILLIS);
+            assertThat(count(CoverageMark.WORKING_SET_RESTORED)).isGreaterThan(restored);
         }
 
         @Test

@@ -97,16 +97,6 @@ class SharedRewriteTest extends StagedCounts {
     }
 
     @Test
-    void theControllerDoesItAtFeatureLevelZero() {
-        cluster.pinFeatureLevel(0);
-        saveAndPrepare(6);
-        cluster.controllers().forEach(cluster::boot);
-
-        assertEveryKeyCountsOn();
-        assertThat(askedWorkers).isEmpty();
-    }
-
-    @Test
     void theStartIsRefusedIfNobodyCanReadAFile() {
         saveAndPrepare(6);
         startUntilWorkersAreAsked();

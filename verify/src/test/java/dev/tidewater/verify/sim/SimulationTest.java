@@ -3,12 +3,13 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.adapters.runtime.Continuations;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
+import dev.tidewater.verify.sim.twins.EndSituation;
 import dev.tidewater.verify.sim.world.GrowthSituation;
 import dev.tidewater.verify.sim.world.InputSituation;
+import dev.tidewater.verify.sim.world.MendSituation;
 import dev.tidewater.verify.sim.world.PartSituation;
 import dev.tidewater.verify.sim.world.SaveSituation;
 import dev.tidewater.verify.sim.world.ScanSituation;
@@ -83,14 +84,6 @@ class SimulationTest {
     }
 
     @Test
-    void aCopyOfAFewKilobytesASecondLandsSomethingInHalfAMinute() {
-        Campaign campaign = Campaign.run(SimulatedJob.CALM_COPIES, 241, 1, CORES, _ -> {});
-
-        KnownBug.expectFailure(
-                "BX3", "nothing moves", () -> assertThat(campaign.failures()).isEmpty());
-    }
-
-    @Test
     void rescalesWithSlowCopiesKeepEveryPromise() {
         Campaign campaign = Campaign.run(SimulatedJob.SLOW_COPIES, 1, 40, CORES, _ -> {});
 
@@ -101,6 +94,51 @@ class SimulationTest {
     void chainedWindowsAndCombinedRecordsCountEachEventOnce() {
         assertThat(Campaign.run(SimulatedJob.ROLLUPS, 1, 30, CORES, _ -> {}).failures())
                 .isEmpty();
+    }
+
+    @Test
+    void aMendIsMadeOnceAndErasesNoEvent() {
+        Campaign campaign = Campaign.run(SimulatedJob.MENDS, 1, 100, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(List.of(MendSituation.values()))
+                .allSatisfy(situation -> assertThat(campaign.coverage().count(situation))
+                        .as(situation.name())
+                        .isPositive());
+    }
+
+    @Test
+    void mendsThatChangeNothingLeaveATwinsAnswersRight() {
+        Campaign campaign = Campaign.run(SimulatedJob.MENDED_TWINS, 1, 24, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(campaign.coverage().count(MendSituation.RECORDS_COMPARED)).isPositive();
+    }
+
+    @Test
+    void repeatsOuterJoinsTablesAndRankingsGiveTheSameAnswersInBothTwins() {
+        Campaign campaign = Campaign.run(SimulatedJob.OPERATOR_TWINS, 1, 30, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+    }
+
+    @Test
+    void aJobHasPublishedEveryAnswerWhenItEnds() {
+        Campaign campaign = Campaign.run(SimulatedJob.ENDED_TWINS, 1, 48, CORES, _ -> {});
+
+        assertThat(campaign.failures())
+                .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
+                .isEmpty();
+        assertThat(List.of(EndSituation.values()))
+                .allSatisfy(situation -> assertThat(campaign.coverage().count(situation))
+                        .as(situation.name())
+                        .isPositive());
     }
 
     @Test

@@ -74,6 +74,9 @@ abstract class StagedFleet {
     /** By partition, where that differs. */
     final Map<Integer, Long> eventNanosOf = new HashMap<>();
 
+    /** While it is set, the function throws. */
+    boolean isBroken;
+
     private final Map<String, Deque<Long>> unansweredNanos = new TreeMap<>();
     private final Map<String, Long> counts = new HashMap<>();
     private long longestWaitNanos;
@@ -241,6 +244,9 @@ abstract class StagedFleet {
                 .answering((_, state) ->
                         Codecs.STRING.encode(state.state(COUNT).orElse(0L).toString()))
                 .process((key, _, context) -> {
+                    if (isBroken) {
+                        throw new IllegalStateException("a bug of the job's");
+                    }
                     long nanos = hotEventsPerRound > 0 && key.equals(hotKey)
                             ? MILLIS / 2
                             : eventNanosOf.getOrDefault(scenario.partitionOf(key), eventNanos);

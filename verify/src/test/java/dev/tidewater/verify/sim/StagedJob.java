@@ -57,6 +57,10 @@ abstract class StagedJob {
     }
 
     void startAndServeEveryKey() {
+        startAndServeEveryKey(scenario.workers());
+    }
+
+    void startAndServeEveryKey(int workers) {
         Trace.silence();
         cluster.kafka()
                 .observe((partition, _, entry) ->
@@ -68,7 +72,7 @@ abstract class StagedJob {
                 () -> operator.status()
                         .filter(job -> job.workers().size() == cluster.workers().size())
                         .isPresent());
-        operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
+        operator.client().command(new Command.Rescale(workers), _ -> {});
         serveEveryKey();
         progress.await("the job to be at rest", progress::unrest);
     }

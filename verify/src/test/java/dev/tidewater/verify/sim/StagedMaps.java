@@ -8,7 +8,10 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Partitioner;
+import dev.tidewater.api.Timer;
 import dev.tidewater.api.ValueSpec;
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Network.Lane;
@@ -18,6 +21,7 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Counters;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.wire.ShuffleCompressor;
@@ -29,6 +33,7 @@ import dev.tidewater.verify.sim.world.Dice;
 import dev.tidewater.verify.sim.world.Timeline;
 import dev.tidewater.verify.sim.world.Trace;
 import dev.tidewater.verify.sim.world.World;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,9 +44,10 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
- * A job with one partition whose keys each have a map, on workers that are a long round trip apart. At a low fixed transfer rate, a range that
+ * A job, usually with one partition, whose keys each have a map, on workers that are a long round trip apart. At a low fixed transfer rate, a range that
  * has moved stays unlanded for as long as a test likes. Every result is checked.
  */
 abstract class StagedMaps {
@@ -57,7 +63,11 @@ abstract class StagedMaps {
     /** The hosts that have answered with pages, once for each answer. */
     final List<String> pageSenders = new ArrayList<>();
 
+    /** The requests for briefs that had the keys of several ranges. */
+    int sharedRequests;
+
     long pageBytes;
+    boolean readsTheMapFirst;
     boolean losesWorkingSets;
     int workingSetPieces;
     String lateWithWorkingSets = "";
@@ -69,15 +79,42 @@ abstract class StagedMaps {
     private final long failoverMillis;
     private final Map<String, Map<Long, Long>> maps = new HashMap<>();
     private final Map<String, Long> digests = new HashMap<>();
-    private final Deque<Long> expected = new ArrayDeque<>();
+    private final Map<String, Long> digestsAtAlarm = new HashMap<>();
+    private final long alarmMillis;
+    private final int partitions;
+
+    /** For each partition, in order. */
+    private final List<Deque<Long>> expected;
 
     StagedMaps(Settings settings) {
+        this(settings, 1);
+    }
+
+    /** @param peak see {@link Scenario#ofFleet} */
+    StagedMaps(Settings settings, int peak) {
+        this(settings, peak, Optional.empty());
+    }
+
+    /** @param untilAlarms every key then has a timer, which is due this long after the start and notes the key's digest */
+    StagedMaps(Settings settings, int peak, Optional<Duration> untilAlarms) {
         failoverMillis = settings.transferBytesPerSecond() > 0 ? 600_000 : 20_000;
-        Scenario scenario = Scenario.ofFleet(1, settings);
-        Job job = Job.reading("in", Codecs.STRING, Codecs.STRING)
+        Scenario scenario = Scenario.ofFleet(peak, settings);
+        partitions = scenario.partitions();
+        expected =
+                Stream.<Deque<Long>>generate(ArrayDeque::new).limit(partitions).toList();
+        alarmMillis = world.timeline().wallMillis()
+                + untilAlarms.orElse(Duration.ZERO).toMillis();
+        var stage = Job.reading("in", Codecs.STRING, Codecs.STRING)
                 .keeping(DIGEST, MAP)
-                .writing(DIGESTS)
-                .process(StagedMaps::process);
+                .writing(DIGESTS);
+        Job job = untilAlarms.isEmpty()
+                ? stage.process(this::process)
+                : stage.onTimer((key, _, context) ->
+                                digestsAtAlarm.put(key, context.state(DIGEST).orElse(0L)))
+                        .process((key, event, context) -> {
+                            process(key, event, context);
+                            context.timers().set(Timer.inProcessingTime(alarmMillis));
+                        });
         cluster = new Cluster(world, scenario, _ -> job);
         operator = new Operator(world, scenario, cluster, Optional::empty);
     }
@@ -87,7 +124,8 @@ abstract class StagedMaps {
         Trace.silence();
         cluster.kafka().observe((partition, _, entry) -> {
             if (partition.topic().equals(DIGESTS.topic())) {
-                assertThat(Codecs.LONG.decode(entry.value(), 0, Long.BYTES)).isEqualTo(expected.poll());
+                assertThat(Codecs.LONG.decode(entry.value(), 0, Long.BYTES))
+                        .isEqualTo(expected.get(partitionOf(entry.key())).poll());
             }
         });
         cluster.tap((machine, ports) -> new Ports(
@@ -156,20 +194,37 @@ abstract class StagedMaps {
         Map<Long, Long> map = maps.computeIfAbsent(name, _ -> new HashMap<>());
         digests.put(
                 name, rewrite(digests.getOrDefault(name, 0L), first, count, at -> map.getOrDefault(at, 0L), map::put));
-        expected.add(digests.get(name));
+        int partition = partitionOf(Codecs.STRING.encode(name));
+        expected.get(partition).add(digests.get(name));
         Entry entry = new Entry(Codecs.STRING.encode(name), Codecs.STRING.encode(first + " " + count), List.of());
         cluster.kafka()
                 .partitions("in")
-                .getFirst()
+                .get(partition)
                 .produce(List.of(entry), world.timeline().wallMillis(), 0);
     }
 
     long millisUntilAnswered() {
         long millis = 0;
-        for (; !expected.isEmpty(); millis++) {
+        for (; !expected.stream().allMatch(Deque::isEmpty); millis++) {
             assertThat(millis).as("milliseconds without all results").isLessThan(300_000);
             runMillis(1);
         }
+        return millis;
+    }
+
+    void runUntilAlarmsAreDueIn(long millis) {
+        runMillis(alarmMillis - millis - world.timeline().wallMillis());
+    }
+
+    /** Counted from when they are due. */
+    long millisUntilAllAlarms() {
+        runUntilAlarmsAreDueIn(0);
+        long millis = 0;
+        for (; digestsAtAlarm.size() < digests.size(); millis++) {
+            assertThat(millis).as("milliseconds without all alarms").isLessThan(300_000);
+            runMillis(1);
+        }
+        assertThat(digestsAtAlarm).isEqualTo(digests);
         return millis;
     }
 
@@ -177,10 +232,17 @@ abstract class StagedMaps {
         world.timeline().runFor(millis * Timeline.MILLIS);
     }
 
-    private static void process(String key, String event, Context context) {
+    private int partitionOf(byte[] key) {
+        return Keys.partition(Partitioner.MURMUR2, key, 0, key.length, partitions);
+    }
+
+    private void process(String key, String event, Context context) {
         long first = Long.parseLong(event.substring(0, event.indexOf(' ')));
         int count = Integer.parseInt(event.substring(event.indexOf(' ') + 1));
         MapState<Long, Long> map = context.state(MAP);
+        if (readsTheMapFirst) {
+            var _ = map.get(first);
+        }
         LongUnaryOperator read = at -> at % 2 == 0 ? map.getOrDefault(at, 0L) : readByScan(map, at);
         long digest = rewrite(context.state(DIGEST).orElse(0L), first, count, read, map::put);
         context.state(DIGEST).set(digest);
@@ -221,6 +283,11 @@ abstract class StagedMaps {
                     ? compressor.decompress(it.reply())
                     : message;
             Response response = Message.FORMAT.decode(plain) instanceof Message.Reply reply ? reply.response() : null;
+            if (Message.FORMAT.decode(plain) instanceof Message.Call call
+                    && call.request() instanceof Request.FetchBriefs fetch
+                    && fetch.lists().size() > 1) {
+                sharedRequests++;
+            }
             long lateNanos = response == null ? 0 : delayMillis.applyAsLong(response) * Timeline.MILLIS;
             if (lateNanos > 0) {
                 ports.loop().schedule(lateNanos, () -> ports.network().send(peer, lane, message));

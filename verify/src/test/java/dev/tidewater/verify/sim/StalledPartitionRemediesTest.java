@@ -30,11 +30,18 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StalledPartitionRemediesTest extends StagedStall {
     private static final Pattern LOSS = Pattern.compile("up to (\\d+) unpublished results of w\\d for counts-0");
 
+    /** Of the journals' leaders. A survivor's commit that gets no answer waits for its timeout, with or without a doubt. */
+    private enum Election {
+        NONE,
+        ANSWERED,
+        UNANSWERED
+    }
+
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})
     void aDoubtInAFailoverHoldsOnlyItsOwnPartition(boolean afterAnElectionOfTheJournal, boolean underAnotherLeader) {
         startUnderLoad();
-        failOverIntoADoubt(afterAnElectionOfTheJournal);
+        failOverIntoADoubt(afterAnElectionOfTheJournal ? Election.ANSWERED : Election.NONE);
         assertThat(takeLongestWaitOfOthersMillis()).isLessThan(1_000);
         if (underAnotherLeader) {
             restart(cluster.controllers());
@@ -50,7 +57,7 @@ class StalledPartitionRemediesTest extends StagedStall {
     @Test
     void resultsThatAFencedSuccessorHadOnlyHeldBackAreNotInDoubt() {
         startUnderLoad();
-        failOverIntoADoubt(false);
+        failOverIntoADoubt(Election.NONE);
         loseTheEvidence();
         restartTheOwner();
         restart(cluster.controllers());
@@ -109,7 +116,7 @@ class StalledPartitionRemediesTest extends StagedStall {
             return true;
         }));
         startUnderLoad();
-        failOverIntoADoubt(true);
+        failOverIntoADoubt(Election.UNANSWERED);
         restart(cluster.controllers());
         pass(20);
         calls.clear();
@@ -235,14 +242,15 @@ class StalledPartitionRemediesTest extends StagedStall {
     }
 
     /** The partition takes nothing from the owner, and then loses all that would show that. */
-    private void failOverIntoADoubt(boolean afterAnElectionOfTheJournal) {
+    private void failOverIntoADoubt(Election election) {
         Runnable end = cluster.kafka().stalls().fail(STALLED);
         pass(1);
         owner().kill();
-        if (afterAnElectionOfTheJournal) {
+        if (election != Election.NONE) {
             for (SimPartition journal : cluster.kafka().partitions(Cluster.TOPICS.journal())) {
-                // A survivor's commit that got no answer would wait for its timeout, with or without a doubt.
-                journal.failWaitingWriters();
+                if (election == Election.ANSWERED) {
+                    journal.failWaitingWriters();
+                }
                 journal.electUncleanly(0, (_, _) -> {});
             }
         }

@@ -4,6 +4,7 @@ import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.autoscale.Scaling;
 import dev.tidewater.engine.controller.autoscale.Schedule;
 import dev.tidewater.engine.port.CoverageMark;
@@ -12,8 +13,6 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Remedy;
-import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
@@ -192,6 +191,25 @@ class StalledPartitionTest extends StagedStall {
         assertEveryCountOnceAndInOrder();
     }
 
+    /** A follower that has died stays in sync for a while. The leader takes a batch meanwhile, which it then cannot replicate. */
+    @Test
+    void norForOneWhoseFollowerHasDied() {
+        startUnderLoad();
+        Runnable resume = cluster.kafka().stallReplicationOf(STALLED);
+        pass(1);
+        Runnable end = cluster.kafka().stalls().loseReplicas(STALLED);
+        pass(1);
+
+        drainTheOwner();
+        pass(30);
+        long fences = world.coverage().count(CoverageMark.STALLED_WORKER_FENCED);
+        end.run();
+        resume.run();
+
+        assertEveryCountOnceAndInOrder();
+        KnownBug.expectFailure("CM4", "0L", () -> assertThat(fences).isZero());
+    }
+
     @Test
     void aReleasedWorkerIsDismissedOnlyOnceItsResultsAreOutAndNobodyIsFenced() {
         startUnderLoad();
@@ -308,39 +326,6 @@ class StalledPartitionTest extends StagedStall {
 
         assertThat(status().workers()).hasSize(3).allMatch(worker -> worker.role() == JobStatus.Role.ACTIVE);
         assertThat(takeLongestWaitOfOthersMillis()).isLessThan(300);
-        end.run();
-        assertEveryCountOnceAndInOrder();
-    }
-
-    @Test
-    void aJobWhoseLevelIsRaisedDuringTheStallIsContainedFromThenOn() {
-        cluster.pinFeatureLevel(0);
-        startUnderLoad();
-        Runnable end = stall();
-        pass(10);
-        assertThat(confirm(new Remedy.RaiseFeatureLevel(Optional.empty())).kind())
-                .isEqualTo(RemedyAnswer.Kind.APPLIED);
-        pass(5);
-
-        drainTheOwner();
-        restartTheOwner();
-
-        assertOthersKeepUp();
-        end.run();
-        assertEveryCountOnceAndInOrder();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"MOVE", "FAILOVER"})
-    void aJobWithoutTheFeatureHandsNothingOverUntilTheStallEnds(Change change) {
-        cluster.pinFeatureLevel(0);
-        startUnderLoad();
-        Runnable end = stall();
-
-        make(change);
-        pass(5);
-
-        assertThat(oldestUnansweredNanos(false)).isGreaterThan(4 * SECONDS);
         end.run();
         assertEveryCountOnceAndInOrder();
     }

@@ -153,6 +153,20 @@ class TicksTest extends StagedPrices {
         assertHealthyWith(2L);
     }
 
+    /** The record's window then seems long past, so nothing else has the worker wait for its tick. */
+    @ParameterizedTest
+    @ValueSource(longs = {500, 1_000, 2_000, 4_000})
+    void norDoesAJumpBetweenTheReadOfTheEventAndThatOfItsCut(long laterMicros) {
+        pass(5);
+        produce(ROWS, 2, 0);
+        produce(INPUT, 0, 150);
+        world.timeline().runFor(laterMicros * MILLIS / 1_000);
+        cluster.workers().getFirst().loop().setWallSkewMillis(86_000);
+        pass(5);
+
+        assertHealthyWith(2L);
+    }
+
     private void sendFor(int seconds) {
         for (int i = 0; i < 20 * seconds; i++) {
             produce(INPUT, 0, 0);

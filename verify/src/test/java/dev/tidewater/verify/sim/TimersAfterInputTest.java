@@ -7,11 +7,13 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.EngineTimers;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.worker.order.InputClock;
@@ -25,6 +27,7 @@ import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +55,7 @@ class TimersAfterInputTest extends StagedTimes {
 
     private OptionalInt pinnedLevel = OptionalInt.empty();
     private long nanosPerFirstCall;
+    private long nanosPerLastCall;
     private long nanosPerTimer;
     private boolean isFirstStageBroken;
     private String brokenTimer = "";
@@ -100,6 +104,57 @@ class TimersAfterInputTest extends StagedTimes {
         beatFor(10);
 
         assertOnlyARealSilenceIsReported();
+    }
+
+    /** The earlier stages keep up, so their marks are read while the heartbeats before them still wait behind the backlog. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aTimerWaitsForTheBacklogBeforeAMarkThatHasBeenRead(int earlierStages) {
+        startWith(earlierStages);
+        beatFor(2);
+
+        nanosPerLastCall = 5 * Timeline.MILLIS;
+        IntStream.range(0, 4_000).forEach(i -> send("other " + i % 50, ECHO));
+        beatFor(12);
+        assertThat(linesWith("echo").size()).as("the backlog is still there").isBetween(500, 3_500);
+        nanosPerLastCall = 0;
+        beatFor(10);
+
+        assertOnlyARealSilenceIsReported();
+    }
+
+    /** The worker stalls in the middle of a call, between reading the time and setting the timer. */
+    @Test
+    void aTimerThatFellDueWhileItsCallStalledStillWaitsForTheEventsThatCancelIt() {
+        Service<String, Boolean> stall = Service.of("stall", _ -> {
+            cluster.workers()
+                    .forEach(worker -> world.timeline()
+                            .after(200 * Timeline.MILLIS, worker.loop().pause()));
+            return true;
+        });
+        jobs = _ -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .writing(OUT)
+                .onTimer((key, _, context) -> context.emit(OUT, key, "silent"))
+                .process((key, wish, context) -> {
+                    if (wish == HEARTBEAT) {
+                        context.state(DUE).set(context.timers().nowMillis() + 100);
+                        var _ = context.call(stall, key);
+                        context.timers()
+                                .set(Timer.inProcessingTime(context.state(DUE).orElse(0L)));
+                    } else {
+                        context.timers()
+                                .cancel(Timer.inProcessingTime(
+                                        context.state(DUE).orElse(0L)));
+                    }
+                });
+        begin();
+
+        send("cancelled", HEARTBEAT);
+        send("cancelled", ECHO);
+        send("left", HEARTBEAT);
+        runSeconds(5);
+
+        assertThat(linesWith("silent")).containsExactly("silent left");
     }
 
     @Test
@@ -223,6 +278,40 @@ class TimersAfterInputTest extends StagedTimes {
         }
     }
 
+    /** Simulated time stands still in a step, so the call moves the clocks on. Its timer is then later than the turn in which the next event runs. */
+    @Test
+    void aTimerForAPresentThatBeganWithinTheTurnFiresBeforeItsKeysNextEvent() {
+        jobs = _ -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                .writing(OUT)
+                .onTimer(this::onTimer)
+                .process((key, wish, context) -> {
+                    if (wish == TIMER_AT_ONCE) {
+                        long beganMillis = context.timers().nowMillis();
+                        brokersSkewMillis += 5;
+                        cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(brokersSkewMillis));
+                        assertThat(context.timers().nowMillis()).isGreaterThan(beganMillis);
+                    }
+                    onEvent(key, wish, context);
+                });
+        begin();
+        // No later call has to wait for its key to be loaded.
+        send("ann", ECHO);
+        runSeconds(1);
+        lines.clear();
+
+        // One batch, so that they are read together.
+        List<Entry> batch = Stream.of(TIMER_AT_ONCE, ECHO, TIMER_AT_ONCE, ECHO)
+                .map(wish -> new Entry(Codecs.STRING.encode("ann"), Codecs.LONG.encode(wish), List.of()))
+                .toList();
+        var _ = cluster.kafka()
+                .partitions("in")
+                .get(scenario.partitionOf("ann"))
+                .produce(batch, now(), 0);
+        runSeconds(1);
+
+        assertThat(lines).containsExactly("at once ann", "echo ann", "at once ann", "echo ann");
+    }
+
     @Test
     void aTimerThatIsPassedByOneThatWasDueWhenSetIsNotDeletedWithIt() {
         startWith(1);
@@ -333,7 +422,12 @@ class TimersAfterInputTest extends StagedTimes {
                     spend.accept(nanosPerTimer);
                     onTimer(key, timer, context);
                 })
-                .process(inStage(earlierStages, spend, TimersAfterInputTest::onEvent)));
+                .process(inStage(earlierStages, spend, (key, wish, context) -> {
+                    if (nanosPerLastCall > 0) {
+                        spend.accept(nanosPerLastCall);
+                    }
+                    onEvent(key, wish, context);
+                })));
         return stages.stream().reduce(Job::then).orElseThrow();
     }
 

@@ -31,7 +31,7 @@ class VersionLoadTest extends StagedCounts {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
+    @ValueSource(ints = {1, 3})
     void everyRecordFindsItsVersionThoughTheLoadIsRescaledAndKilledHalfway(int featureLevel) {
         cluster.pinFeatureLevel(featureLevel);
         for (int key = 0; key < KEYS; key++) {

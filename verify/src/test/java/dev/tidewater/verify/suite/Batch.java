@@ -95,6 +95,11 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
         return file.getFileName().toString().matches(".*(Test|IT)\\.java");
     }
 
+    /** Whether it runs {@code tidewater chaos}, whose ten JVMs need six cores to catch up after a storm. */
+    boolean isChaos() {
+        return kind == Kind.PROCESSES && classes.getFirst().contains(".verify.chaos.");
+    }
+
     /** Runs it under JUnit's console launcher, with what Maven's Surefire and Failsafe would give it. */
     ProcessBuilder command(List<String> jvmOptions) throws IOException {
         String libraries = Files.readString(module.resolve(LIBRARIES)).strip();

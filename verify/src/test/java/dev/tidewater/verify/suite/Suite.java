@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -98,14 +100,19 @@ public final class Suite implements Callable<Integer> {
             scratch.stopEverything();
         }));
         boolean shared = lanes > 1 && batches.stream().anyMatch(batch -> batch.kind() != Kind.SEARCH);
-        for (Batch batch : batches) {
+        // These go first, and the searches wait for them. A low priority is not enough, since a virtual machine
+        // gets less of each core when all are busy.
+        List<Batch> chaos = shared ? batches.stream().filter(Batch::isChaos).toList() : List.of();
+        CountDownLatch chaosLeft = new CountDownLatch(chaos.size());
+        for (Batch batch :
+                Stream.concat(chaos.stream(), batches.stream()).distinct().toList()) {
             ExecutorService executor = switch (batch.kind()) {
                 case UNIT, PROCESSES -> ordinary;
                 case SCRIPT -> scripts;
                 case SEARCH -> searches;
             };
             ProcessBuilder command = command(batch, scratch, shared && !executor.equals(ordinary));
-            executor.execute(() -> run(batch, command, progress));
+            executor.execute(() -> run(batch, command, progress, chaosLeft));
         }
         for (ExecutorService executor : executors) {
             executor.shutdown();
@@ -136,10 +143,13 @@ public final class Suite implements Callable<Integer> {
         });
     }
 
-    private void run(Batch batch, ProcessBuilder command, Progress progress) {
+    private void run(Batch batch, ProcessBuilder command, Progress progress, CountDownLatch chaosLeft) {
         Path log = logs().resolve(batch.name() + ".log");
-        progress.began(batch);
         try {
+            if (batch.kind() == Kind.SEARCH) {
+                chaosLeft.await();
+            }
+            progress.began(batch);
             Process process = command.redirectErrorStream(true)
                     .redirectOutput(log.toFile())
                     .start();
@@ -151,6 +161,10 @@ public final class Suite implements Callable<Integer> {
             progress.ended(batch, new Outcome(0, 1, 0, List.of(e.toString())), log);
         } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
+        } finally {
+            if (batch.isChaos()) {
+                chaosLeft.countDown();
+            }
         }
     }
 

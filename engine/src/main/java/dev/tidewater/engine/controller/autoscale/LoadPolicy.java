@@ -13,7 +13,8 @@ import java.util.function.ToDoubleFunction;
  * Sizes a job so that its workers are about 70% busy with the {@link Workload} that arrives, which does not depend on that size.
  *
  * <p>It grows once a load has lasted for most of a window. It shrinks to the peak of a calm of several windows, in which the job was never
- * behind, blind or moving. A shrink that it soon has to undo makes the next calm twice as long.
+ * behind, blind or moving. A shrink that it soon has to undo makes the next calm twice as long. A job that stays behind, as
+ * a blocked one does, has no calm. It keeps its workers, but stops asking for those that have not come and are needed no more.
  *
  * <p>Workers may be full at a lower share, as when they wait for a service. The policy then grows by what they have shown that they can
  * do, and stops if that gains nothing. It comes back down from there in small steps. journal/decisions/autoscaling.md has the days behind
@@ -25,6 +26,9 @@ public final class LoadPolicy {
 
     private static final int SAMPLES_PER_WINDOW = 12;
     private static final int CATCH_UP_WINDOWS = 5;
+
+    /** Ranges report their load as a mean over about this long, which may be more than a window. */
+    private static final long REPORTS_LAG_NANOS = Duration.ofSeconds(8).toNanos();
 
     /** The most that one step changes the size by on a guess of what workers can do. */
     private static final int BOLDEST_FACTOR = 2;
@@ -89,6 +93,10 @@ public final class LoadPolicy {
 
     private Condition condition = Condition.BLIND;
     private int size = -1;
+
+    /** How many of that size have come. One that has failed since still counts. */
+    private int arrived;
+
     private long resizedNanos;
     private long calmSinceNanos = Long.MIN_VALUE;
     private boolean shrankLast;
@@ -131,10 +139,13 @@ public final class LoadPolicy {
     /**
      * The size that the job should have now. Whoever gave it its present one, that stands for a window at least.
      *
+     * @param present the size that it wants
+     * @param working how many workers it has
      * @param floor a further least size, or 0
      */
-    public int advise(long nowNanos, int present, int floor) {
+    public int advise(long nowNanos, int present, int working, int floor) {
         noteSize(nowNanos, present);
+        arrived = Math.min(present, Math.max(arrived, working));
         int least = Math.max(floor, limits.least());
         if (present == 0) {
             return least;
@@ -183,25 +194,38 @@ public final class LoadPolicy {
     }
 
     private int shrunk(long nowNanos, int present) {
+        if (loadsOfLast(windowNanos).stream().allMatch(this::isBehindButNotForWantOfWorkers)) {
+            return arrived;
+        }
         if (condition != Condition.KEEPING_UP || nowNanos - calmSinceNanos < calmWindows * windowNanos) {
             return present;
         }
-        // The calm's first window still holds the end of whatever load has just passed, which would make two shrinks of
-        // one.
+        // The calm's start still holds the end of whatever load has just passed, which would make two shrinks of one.
+        int staleWindows = (int) Math.ceilDiv(REPORTS_LAG_NANOS, windowNanos);
         return peak(nowNanos, calmWindows) < tuning.shrinkBelow() * present
-                ? (int) Math.ceil(
-                        Math.max(peak(nowNanos, Math.max(1, calmWindows - 1)), (double) present / BOLDEST_FACTOR))
+                ? (int) Math.ceil(Math.max(
+                        peak(nowNanos, Math.max(1, calmWindows - staleWindows)), (double) present / BOLDEST_FACTOR))
                 : present;
+    }
+
+    private boolean isBehindButNotForWantOfWorkers(Workload load) {
+        return load.condition() == Condition.BEHIND
+                && load.fullShare() == 0
+                && load.backlog() == 0
+                && workersFor(load.work(), load.eventsPerSecond()) <= arrived;
     }
 
     /** In workers. */
     private double peak(long nowNanos, int windows) {
         return means.stream()
                 .takeWhile(mean -> mean.nanos() >= nowNanos - windows * windowNanos)
-                .mapToDouble(
-                        mean -> Math.max(mean.work() / (BUSY_SHARE * ceiling), workersByRate(mean.eventsPerSecond())))
+                .mapToDouble(mean -> workersFor(mean.work(), mean.eventsPerSecond()))
                 .max()
                 .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    private double workersFor(double work, double events) {
+        return Math.max(work / (BUSY_SHARE * ceiling), workersByRate(events));
     }
 
     private double workersByRate(double events) {

@@ -8,6 +8,8 @@ import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ public final class WorkloadMeter {
     /**
      * What one range has last reported.
      *
-     * @param demand empty if it has made no call lately, or the job's feature level is 0
+     * @param demand empty if it has made no call lately
      * @param isIndivisible whether no plan can split it
      */
     public record Reading(int stage, Term worker, RangeStatus status, Optional<Demand> demand, boolean isIndivisible) {
@@ -42,6 +44,11 @@ public final class WorkloadMeter {
 
         private boolean isHeld() {
             return status.problem().isPresent() && status.lag() > 0;
+        }
+
+        /** Its demand goes on for a while, at the cost of its last calls, but no worker could make the next. */
+        private boolean isBlocked() {
+            return status.blockedOn().isPresent();
         }
 
         private boolean waitsForItsWorker() {
@@ -113,12 +120,7 @@ public final class WorkloadMeter {
         }
         Condition condition =
                 known.or(conditionOf(nowNanos, readings)).or(full.isEmpty() ? Condition.KEEPING_UP : Condition.PRESSED);
-        double fullShare = 2 * full.size() > byWorker.size()
-                ? full.values().stream()
-                        .mapToDouble(WorkloadMeter::shareOf)
-                        .average()
-                        .orElseThrow()
-                : 0;
+        double fullShare = fullShareOf(full.values(), byWorker.size());
         double events = calls.stream().mapToDouble(Flow::needed).sum();
         return new Workload(
                 withoutMoves(work.needed(), events, condition, fullShare > 0),
@@ -127,6 +129,15 @@ public final class WorkloadMeter {
                 work.done(),
                 Math.min(1, fullShare),
                 condition);
+    }
+
+    /** A worker that has only what no plan can split does not show that the job needs more workers, however far behind it is. */
+    private static double fullShareOf(Collection<List<Reading>> full, int workers) {
+        double[] shares = full.stream()
+                .filter(own -> !own.stream().allMatch(Reading::isIndivisible))
+                .mapToDouble(WorkloadMeter::shareOf)
+                .toArray();
+        return 2 * shares.length > workers ? Arrays.stream(shares).average().orElseThrow() : 0;
     }
 
     /** A move makes calls dearer for a while. To grow for that would only make more moves, so it counts only if workers are full. */
@@ -186,7 +197,7 @@ public final class WorkloadMeter {
         StageSum(List<Reading> readings, Flow sent, Set<Term> full) {
             for (Reading reading : readings) {
                 reading.demand()
-                        .filter(demand -> demand.allCallsPerMinute() > 0)
+                        .filter(demand -> demand.allCallsPerMinute() > 0 && !reading.isBlocked())
                         .ifPresent(demand -> {
                             boolean counts = reading.waitsForItsWorker() && full.contains(reading.worker());
                             Flow own = new Flow(

@@ -125,11 +125,7 @@ public final class GraphDrainer {
     private String withoutOffer(int version) {
         String passed = "the workers %s have passed their checks for graph %d, and wait. "
                 .formatted(lobby.waiting().keySet(), version);
-        return passed
-                + (state.layout().has(Feature.GRAPH_CHANGES)
-                        ? "Start a controller with their code and --graph-version " + version
-                        : "A graph can change only at feature level %d; run 'tidewater raise-feature-level --yes'"
-                                .formatted(Feature.GRAPH_CHANGES.level()));
+        return passed + "Start a controller with their code and --graph-version " + version;
     }
 
     private Problem problemOf(Message.GraphOffer offer) {

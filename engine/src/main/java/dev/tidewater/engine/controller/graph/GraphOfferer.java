@@ -20,6 +20,7 @@ import dev.tidewater.engine.protocol.RpcEndpoint;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.TableLoad;
 import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
 import dev.tidewater.engine.storage.schema.Compatibility;
@@ -105,7 +106,6 @@ public final class GraphOfferer {
         List<JobSchema> writers = state.provenance().writers();
         if (writers.isEmpty()
                 || orders.graphVersion() <= state.layout().graphVersion()
-                || !state.layout().has(Feature.GRAPH_CHANGES)
                 || Compatibility.ofWiring(schema, writers.getLast()).isEmpty()) {
             attempt = Optional.empty();
         } else if (attempt.filter(it -> it.fromVersion == state.layout().graphVersion())
@@ -178,7 +178,9 @@ public final class GraphOfferer {
         // A stage that resumes takes all that is known of its input from the one that it replaces.
         IntPredicate isNew = stage -> !diff.isKept(job.stages().get(stage).name())
                 && !diff.replacements().resumes(job.stages().get(stage).name());
-        diff.obstacle(orders.drops())
+        running.until()
+                .map(_ -> Until.CANNOT_GO_ON)
+                .or(() -> diff.obstacle(orders.drops()))
                 .ifPresentOrElse(
                         refuse,
                         () -> survey.describe(

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A graph that is ready to take the place of the job's. It lacks only what cannot be known until the job has stopped. */
 record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSurvey.Found fresh) {
@@ -53,12 +54,13 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
         JobTopology layout = new JobTopology(
                 old.instance(),
                 inputs,
-                outputsAfter(old),
+                outputsAfter(old, inputs),
                 producerTagAfter(old),
                 old.featureLevel(),
                 old.createdMillis(),
                 Optional.of(new JobTopology.Graph(version, droppedIds)),
-                old.hasCanonicalKeys());
+                old.hasCanonicalKeys(),
+                old.until());
         return new ControlEvent.GraphChanged(layout, starts, state.provenance().carriedOverTo(schema));
     }
 
@@ -86,7 +88,7 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
         Map<Integer, List<Checkpoint>> closings = state.graph().drain().orElseThrow().closings().stream()
                 .filter(part -> old.stageOf(part.range().partition()) == was)
                 .collect(Collectors.groupingBy(
-                        part -> old.locate(part.range().partition()).index()));
+                        part -> old.ids().indexOf(part.range().partition())));
         if (diff.replacements().resumes(input.stage())) {
             return new NewInput(laidOutAs(replaced, input, keep(replaced, input).state()), List.of(), closings);
         }
@@ -103,7 +105,8 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
 
     /** In a topic that has grown, only ranges with the same homes can tell which records the closing offsets stand for. */
     private static JobTopology.Input laidOutAs(JobTopology.Input replaced, JobTopology.Input fresh, InputState state) {
-        return new JobTopology.Input(fresh.stage(), fresh.topic(), replaced.partitions(), fresh.timers(), state);
+        return new JobTopology.Input(fresh.stage(), fresh.topic(), replaced.partitions(), fresh.timers(), state)
+                .in(replaced.logs());
     }
 
     /** A stage that is at work does not wait for a new table. The join holds its records until the table has caught up. */
@@ -125,10 +128,17 @@ record NextGraph(Job job, JobSchema schema, int version, GraphDiff diff, InputSu
                 .orElse(WatermarkRule.NONE);
     }
 
-    /** An output keeps the number of partitions that its keys are spread over. */
-    private List<JobTopology.Topic> outputsAfter(JobTopology old) {
+    /** An output keeps the number of partitions that its keys are spread over. A topic between stages has those that its stage reads. */
+    private List<JobTopology.Topic> outputsAfter(JobTopology old, List<JobTopology.Input> inputs) {
         return fresh.layout().outputs().stream()
-                .map(output -> old.findOutput(output.name()).orElse(output))
+                .map(output -> IntStream.range(0, inputs.size())
+                        .filter(stage -> job.stages().get(stage).isInternal())
+                        .mapToObj(inputs::get)
+                        .filter(input -> input.topic().equals(output.name()))
+                        .findFirst()
+                        .map(input -> new JobTopology.Topic(input.topic(), input.usedPartitions()))
+                        .or(() -> old.findOutput(output.name()))
+                        .orElse(output))
                 .toList();
     }
 

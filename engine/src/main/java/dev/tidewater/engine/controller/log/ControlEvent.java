@@ -303,6 +303,10 @@ public sealed interface ControlEvent {
     @Case(221)
     record FeatureLevelRaised(@Field(1) int level) implements ControlEvent {}
 
+    /** A job that is to end has published all its results. */
+    @Case(1200)
+    record InputEnded() implements ControlEvent {}
+
     /** Everything, so that the log before it can be trimmed. */
     @Case(16)
     record Restated(

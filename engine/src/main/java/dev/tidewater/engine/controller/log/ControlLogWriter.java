@@ -103,10 +103,20 @@ public final class ControlLogWriter {
     public void decide(ControlEvent event) {
         beforeEach.accept(event);
         state.apply(event);
+        if (event instanceof ControlEvent.Planned planned) {
+            planned.moves().forEach(this::requireOneOwner);
+        }
         if (unsent.isEmpty()) {
             ports.loop().schedule(0, this::flush);
         }
         unsent.add(event);
+    }
+
+    /** A faulty plan must end this leader before it reaches the log, where every later one would believe it. */
+    private void requireOneOwner(ControlEvent.Move move) {
+        if (state.currentIn(move.range()).count() != 1) {
+            throw new IllegalStateException("a plan leaves " + move.range() + " to " + state.ownersOf(move.range()));
+        }
     }
 
     /** Runs an effect once all that has been decided so far is durable. */

@@ -95,6 +95,7 @@ public final class ControlState {
             }
             case ControlEvent.FeatureLevelRequired(int level) -> requiredLevel = level;
             case ControlEvent.FeatureLevelRaised(int level) -> layout = Optional.of(layout().atFeatureLevel(level));
+            case ControlEvent.InputEnded _ -> layout = Optional.of(layout().ended());
             case ControlEvent.InstanceChosen(String instance) -> chosenInstance = Optional.of(instance);
             case ControlEvent.StoreMarked(StoreMarker marker) -> storeMarker = Optional.of(marker);
             case ControlEvent.JournalChosen(TopicId topic) -> {

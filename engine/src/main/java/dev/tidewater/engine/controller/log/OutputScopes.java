@@ -99,7 +99,7 @@ public final class OutputScopes {
                 BigInteger.valueOf(layout.inputs().get(layout.stageOf(input)).partitions());
         return layout.outputs().stream().flatMap(output -> {
             int divisor = inputSize.gcd(BigInteger.valueOf(output.partitions())).intValue();
-            return everyNth(output, layout.locate(input).index() % divisor, divisor);
+            return everyNth(output, layout.ids().indexOf(input) % divisor, divisor);
         });
     }
 

@@ -16,6 +16,7 @@ import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.wire.FeatureLevels;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -74,6 +75,10 @@ public final class Admissions {
         Optional<Member> holder = context.state().membersCalled(id).findFirst();
         if (holder.isPresent() && holder.get().admission().nonce() == join.nonce()) {
             return Optional.of(holder.get().term());
+        }
+        if (awaitsARaise(join)) {
+            waiting.note(id, context.nanos());
+            return Optional.empty();
         }
         Optional<String> unsupported = levelObstacleTo(join);
         if (unsupported.isPresent()) {
@@ -144,6 +149,12 @@ public final class Admissions {
     /** Whether a term has a journal partition, or a worker that is being admitted. */
     public boolean isTaken(int journal) {
         return takenJournals().get(journal);
+    }
+
+    /** The job is below this build's lowest level, and the leader raises it once the older builds' terms have ended. */
+    private boolean awaitsARaise(Message.Join join) {
+        return context.state().requiredLevel() < FeatureLevels.OF_THIS_BUILD.min()
+                && levelObstacleTo(join).isPresent();
     }
 
     /** Must be asked again at the moment of admission, since the level may be raised meanwhile. */

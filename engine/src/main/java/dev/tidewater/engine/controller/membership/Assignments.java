@@ -106,6 +106,7 @@ public final class Assignments {
                     ControlEvent.OutputChanged _,
                     ControlEvent.OutputScattered _,
                     ControlEvent.FeatureLevelRaised _,
+                    ControlEvent.InputEnded _,
                     ControlEvent.HangCleared _ -> changedForAll();
             case ControlEvent.SaveEnded _ when state.stop().isPresent() -> changedForAll();
             case ControlEvent.InputChanged(int stage, InputState input)
@@ -234,7 +235,7 @@ public final class Assignments {
                                 .orElse(state.layout()),
                         member.admission(),
                         grants,
-                        state.isDismissed(member) && !heartbeats.isBeingReplaced(term),
+                        state.isDismissed(member) && !heartbeats.staysAsASpare(term),
                         state.remedies().standing(),
                         member.resumptions(),
                         hungCallsFor(member, grants),
@@ -292,7 +293,7 @@ public final class Assignments {
     private Stream<HeldRecord> heldRecordsIn(Checkpoint checkpoint) {
         JobTopology layout = state.layout();
         return checkpoint
-                .sources(layout.locate(checkpoint.range().partition()).index())
+                .sources(layout.ids().indexOf(checkpoint.range().partition()))
                 .flatMap(source -> checkpoint.in(source).source().futureRecords().stream()
                         .map(record -> new HeldRecord(layout.partitionOf(checkpoint.range(), source), record)));
     }
@@ -316,10 +317,10 @@ public final class Assignments {
                 .toList();
     }
 
-    /** Once its input has grown, a range reads other partitions than its home. */
+    /** Once its input has grown, or if its stage has shared logs, a range reads other partitions than its home. */
     private boolean reads(Range range, Partition partition) {
         JobTopology layout = state.layout();
-        Partition home = layout.locate(range.partition());
+        Partition home = layout.homeOf(range.partition());
         return home.equals(partition)
                 || (home.topic().equals(partition.topic())
                         && layout.readersOf(layout.stageOf(range.partition()), partition.index())

@@ -7,7 +7,6 @@ import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
@@ -264,7 +263,7 @@ final class CompatibilityGate {
     /** A new build waits for the checkpoints, as its trial would, so that one refusal can name every word that it needs. */
     private boolean isVouchedFor(Message.Join join) {
         Optional<String> refusal;
-        if (needsATrial(join) && state.layout().has(Feature.CODEC_EXAMPLES)) {
+        if (needsATrial(join)) {
             Optional<List<Checkpoint>> checkpoints = awaitRoots();
             if (checkpoints.isEmpty()) {
                 return false;

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -145,6 +146,7 @@ public final class HeartbeatTracker {
     private final Map<Term, Presence> alive = new LinkedHashMap<>();
 
     private final Set<Term> beingReplaced = new HashSet<>();
+    private final Set<Term> borrowed = new TreeSet<>();
     private final List<ReportWatch> watches = new ArrayList<>();
     private long givenUp;
 
@@ -324,6 +326,7 @@ public final class HeartbeatTracker {
         presences.remove(term);
         alive.remove(term);
         beingReplaced.remove(term);
+        borrowed.remove(term);
         watches.forEach(watch -> watch.forget(term));
     }
 
@@ -382,6 +385,24 @@ public final class HeartbeatTracker {
         } else {
             beingReplaced.remove(term);
         }
+    }
+
+    /** The living workers that were spares until a failover needed their help. */
+    public List<Term> borrowed() {
+        return borrowed.stream().filter(this::isAlive).toList();
+    }
+
+    public void setBorrowed(Term term, boolean isBorrowed) {
+        if (isBorrowed) {
+            borrowed.add(term);
+        } else {
+            borrowed.remove(term);
+        }
+    }
+
+    /** Whether it is to become a spare, and not to exit, once it has been released and holds nothing. */
+    boolean staysAsASpare(Term term) {
+        return beingReplaced.contains(term) || borrowed.contains(term);
     }
 
     /** Whether it is too soon to say if it can commit. */

@@ -35,9 +35,7 @@ public final class OutputInheritance {
 
     /** For a term's assignment: its own pending outputs, and all those of other terms that any of its results must follow. */
     static List<PendingOutputs> listFor(ControlState state, Term term) {
-        if (!state.layout().has(Feature.INHERITED_OUTPUTS)) {
-            return List.of();
-        }
+
         List<PendingOutputs> own = state.outputs().ownedBy(term);
         Stream<PendingOutputs> earlier = Stream.concat(
                         state.epochStatesOf(term).flatMap(epoch -> before(state, epoch.epoch(), epoch.range())),

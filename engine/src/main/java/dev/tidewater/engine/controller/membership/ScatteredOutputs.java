@@ -4,7 +4,6 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.OutputScopes;
-import dev.tidewater.engine.protocol.Feature;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,8 +15,7 @@ public final class ScatteredOutputs {
 
     public static void log(LeaderContext context, String topic) {
         ControlState state = context.state();
-        if (state.layout().has(Feature.OUTPUT_SCOPES)
-                && !state.outputs().scopes().isScattered(topic, state.layout())) {
+        if (!state.outputs().scopes().isScattered(topic, state.layout())) {
             LOG.info(
                     "The results in {} are not partitioned like their events, so any worker may write to all of it",
                     topic);

@@ -62,6 +62,17 @@ public final class HotKeyRanges {
         return result;
     }
 
+    /** A key that is hot no more may still have a backlog, which no load shows. So it keeps its range until it is {@link #putBack}. */
+    static List<Placement> keepApart(List<Holding> holdings, List<Placement> layout) {
+        List<Placement> result = new ArrayList<>(layout);
+        holdings.stream()
+                .map(Holding::range)
+                .filter(range -> range.slice().width() == 1)
+                .forEach(key -> cutOut(key, result));
+        result.sort(Comparator.comparing(Placement::range));
+        return result;
+    }
+
     private static void cutOut(Range key, List<Placement> layout) {
         List<Placement> around = layout.stream()
                 .filter(placement -> placement.range().overlaps(key))

@@ -66,7 +66,7 @@ public final class Relief {
         List<Placement> planned = givers.isEmpty() || takers.isEmpty()
                 ? current
                 : new Relief(size, load, givers, takers).applyTo(current, budgets);
-        return Planner.withFewestChanges(holdings, workers.size(), planned);
+        return HotKeyRanges.keepApart(holdings, Planner.withFewestChanges(holdings, workers.size(), planned));
     }
 
     private List<Placement> applyTo(List<Placement> current, Map<Term, Long> budgets) {

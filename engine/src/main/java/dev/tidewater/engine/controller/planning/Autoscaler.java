@@ -16,7 +16,6 @@ import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.planning.SizeHistory.Cause;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
@@ -168,7 +167,7 @@ final class Autoscaler {
                 .flatMap(epochState -> loads.readingOf(epochState).stream())
                 .toList();
         Workload.Condition known = Workload.Condition.KEEPING_UP;
-        if (!state.layout().has(Feature.DEMAND) || candidates.active().stream().anyMatch(this::waitsForKafka)) {
+        if (candidates.active().stream().anyMatch(this::waitsForKafka)) {
             known = Workload.Condition.BLIND;
         } else if (readings.size() < current.size() || !loads.isSettled() || candidates.hasOrphans()) {
             known = Workload.Condition.MOVING;
@@ -196,7 +195,11 @@ final class Autoscaler {
 
     private boolean followLoad() {
         int floor = scheduled().map(Schedule.Change::workers).orElse(0);
-        int advice = load.map(policy -> policy.advise(context.nanos(), candidates.wanted(), floor))
+        int advice = load.map(policy -> policy.advise(
+                        context.nanos(),
+                        candidates.wanted(),
+                        candidates.active().size(),
+                        floor))
                 .orElse(candidates.wanted());
         if (advice == candidates.wanted() || (advice < candidates.wanted() && !loads.isSettled())) {
             return false;
@@ -230,12 +233,8 @@ final class Autoscaler {
         return scaling.schedule().map(schedule -> schedule.latest(plans.sizes().nowMillis()));
     }
 
-    /** Before a job can inherit outputs, a range whose release waits behind a stuck one stands still, though it had been getting on. */
     private boolean wouldMovesStall() {
-        return areMost(this::cannotCommit)
-                || candidates.hasStoreBacklog()
-                || (!state.layout().has(Feature.INHERITED_OUTPUTS)
-                        && candidates.active().stream().anyMatch(this::waitsForKafka));
+        return areMost(this::cannotCommit) || candidates.hasStoreBacklog();
     }
 
     /** As large a share of the spares then have their journals on it. They commit nothing, so they do not know, and their ranges would stop. */

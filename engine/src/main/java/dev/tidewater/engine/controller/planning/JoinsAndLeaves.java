@@ -71,10 +71,11 @@ final class JoinsAndLeaves {
     }
 
     void tick() {
+        sharedFailover.tick(fence);
         boolean mayEvenOut = !candidates.hasStoreBacklog();
         // First, or a plan that fills a vacancy would give such a worker whatever evens out the load.
         if (mayEvenOut && !candidates.hasOrphans() && returns.isDue(context.nanos())) {
-            takeBack(restarts.returned());
+            takeBack(restarts.returned(sharedFailover.needsEvening()));
         }
         Set<Term> stopping = candidates.stopping();
         // A spare has nothing to hand over, and a fence tells it so.
@@ -100,10 +101,14 @@ final class JoinsAndLeaves {
             if (allStopping) {
                 plans.enactWhenIntroduced(this::drain);
             }
-        } else if (mayEvenOut && staying.size() > room()) {
-            plans.enactWhenIntroduced(this::surplus);
-        } else if (mayEvenOut && vacancies && !sharedFailover.isUnderWay(staying) && returns.isDue(context.nanos())) {
-            fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
+        } else if (mayEvenOut && !sharedFailover.isUnderWay(staying)) {
+            if (sharedFailover.needsEvening()) {
+                plans.enactWhenIntroduced(this::evenOut);
+            } else if (staying.size() > room()) {
+                plans.enactWhenIntroduced(this::surplus);
+            } else if (vacancies && returns.isDue(context.nanos())) {
+                fillVacancies(staying, allJoined || staying.size() + warm.size() >= room());
+            }
         }
         if (mayEvenOut && mayHaveInheritedAnIdleWorker && candidates.hasHeardFromAll() && !candidates.hasOrphans()) {
             mayHaveInheritedAnIdleWorker = shareWithIdleWorkers().isPresent();
@@ -115,6 +120,7 @@ final class JoinsAndLeaves {
         if (!returned.isEmpty()) {
             returns.onPlan(context.nanos());
             List<Term> workers = proposer.workersWith(returned, room());
+            sharedFailover.goOnWith(workers);
             plans.enact(
                     proposer.bringIn(subjectFor(returned) + " back with state", wantedWith(workers), workers), true);
         }
@@ -141,7 +147,7 @@ final class JoinsAndLeaves {
     private void rehome(List<Term> staying) {
         if (staying.isEmpty()) {
             List<Term> workers = restarts.toStartOn(room());
-            if (!workers.isEmpty()) {
+            if (!workers.isEmpty() && (workers.stream().anyMatch(plans.holdings()::hasLeftovers) || !share(staying))) {
                 plans.enact(joined(workers), true);
             }
         } else if (restarts.areMoreFailing(staying) || !failovers.isDue(context.nanos())) {
@@ -155,12 +161,27 @@ final class JoinsAndLeaves {
         } else {
             failovers.onPlan(context.nanos());
             // An outdated worker is given none of the lost ranges, so it cannot share them.
-            boolean isShared =
-                    staying.stream().noneMatch(candidates::isOutdated) && sharedFailover.beginIfWorthIt(staying);
-            int count = isShared ? staying.size() : Math.max(staying.size(), candidates.wanted());
-            Proposal.Change failover = proposer.failover(staying, candidates.fill(staying, count, List.of(Role.SPARE)));
-            plans.enact(failover.wanting(wantedWith(failover.workers())), !isShared);
+            if (staying.stream().anyMatch(candidates::isOutdated) || !share(staying)) {
+                int count = Math.max(staying.size(), candidates.wanted());
+                Proposal.Change failover =
+                        proposer.failover(staying, candidates.fill(staying, count, List.of(Role.SPARE)));
+                plans.enact(failover.wanting(wantedWith(failover.workers())), true);
+            }
         }
+    }
+
+    /** Returns whether the lost ranges are worth sharing. */
+    private boolean share(List<Term> survivors) {
+        Optional<Proposal.Change> failover = sharedFailover.begin(survivors);
+        failover.ifPresent(change -> plans.enact(change.wanting(wantedWith(change.workers())), false));
+        return failover.isPresent();
+    }
+
+    private Optional<Proposal.Change> evenOut() {
+        List<Term> workers = sharedFailover.toKeep(room());
+        return sharedFailover.needsEvening() && !candidates.hasOrphans() && !workers.isEmpty()
+                ? Optional.of(proposer.resize("the failover has landed", wantedWith(workers), workers))
+                : Optional.empty();
     }
 
     /** The job still wants as many workers, so one that restarts takes its share back. */

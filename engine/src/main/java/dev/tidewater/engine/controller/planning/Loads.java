@@ -7,13 +7,10 @@ import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.HotKeyRanges;
 import dev.tidewater.engine.keyspace.KeyGroups;
-import dev.tidewater.engine.keyspace.LoadBuckets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Demand;
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.Wait;
 import java.time.Duration;
@@ -73,13 +70,8 @@ final class Loads {
                     : Double.POSITIVE_INFINITY;
             Range range = epochState.range();
             Optional<Demand> demand = demandOf(epochState);
-            measured.put(
-                    range,
-                    demand.map(it -> costs.loadOf(range.slice(), it, doubt)).or(() -> byCallsMade(epochState)));
-            arriving.put(
-                    range,
-                    demand.map(it -> costs.arrivingLoadOf(range.slice(), it, doubt))
-                            .or(() -> byCallsMade(epochState)));
+            measured.put(range, demand.map(it -> costs.loadOf(range.slice(), it, doubt)));
+            arriving.put(range, demand.map(it -> costs.arrivingLoadOf(range.slice(), it, doubt)));
         }
         arrivals.record(context.nanos(), arriving, false);
         keysInTheWay = findKeysInTheWay(current, demands.size());
@@ -237,18 +229,5 @@ final class Loads {
             }
         }
         return Optional.empty();
-    }
-
-    /** All there is to go by until workers report demand. */
-    private Optional<RangeLoad> byCallsMade(EpochState epochState) {
-        return heartbeats
-                .statusOf(epochState)
-                .map(RangeStatus::load)
-                .filter(rates -> rates.size() == LoadBuckets.COUNT
-                        && !context.state().layout().has(Feature.DEMAND))
-                .map(rates -> new RangeLoad(
-                        epochState.range().slice(),
-                        rates.stream().mapToDouble(Long::doubleValue).toArray(),
-                        new TreeMap<>()));
     }
 }

@@ -9,7 +9,6 @@ import dev.tidewater.engine.controller.membership.Admissions;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Readiness;
@@ -62,7 +61,7 @@ public final class Planning {
     public void tick() {
         joinsAndLeaves.tick();
         JobTopology layout = state.layout();
-        if (!layout.equals(alignedFor) && layout.has(Feature.ALIGNED_JOINS)) {
+        if (!layout.equals(alignedFor)) {
             alignedFor = plans.proposer().cutsKeyGroups() ? null : layout;
             plans.enactWhenIntroduced(plans.proposer()::alignKeyGroups);
         }

@@ -56,7 +56,6 @@ final class Plans {
         this.introductions = introductions;
         this.sizes = new SizeHistory(context);
         this.holdings = new Holdings(state, heartbeats, loads);
-        this.sharedFailover = new SharedFailover(context, heartbeats, holdings);
         this.proposer = new Proposer(
                 state,
                 heartbeats,
@@ -65,6 +64,7 @@ final class Plans {
                 new MoveBudget(context.settings()),
                 useAllWorkers,
                 context.job());
+        this.sharedFailover = new SharedFailover(context, heartbeats, holdings, candidates, proposer);
         this.lastOrder = state.plan().order();
         verdicts.put(lastOrder, new Verdict.Planned(state.plan().number(), 0, 0, 0));
     }

@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.EpochState;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.placement.DiskRoom;
+import dev.tidewater.engine.controller.placement.EqualShares;
 import dev.tidewater.engine.controller.placement.Families;
 import dev.tidewater.engine.controller.placement.Holding;
 import dev.tidewater.engine.controller.placement.HotKeyRanges;
@@ -133,8 +134,19 @@ final class Proposer {
 
     /** Of the available workers that are not staying anyway, only those that get ranges become active. */
     Proposal.Change failover(List<Term> staying, List<Term> available) {
-        List<Placement> layout = grained(new Interleaving(state.layout().ids())
-                .plan(holdings.current(), current -> Planner.rehome(current, available)));
+        return failover(staying, available, current -> Planner.rehome(current, available));
+    }
+
+    /** The heirs may be spares, workers that stay, or both. */
+    Proposal.Change failoverInEqualShares(List<Term> staying, List<Term> heirs) {
+        List<Term> available =
+                Stream.concat(staying.stream(), heirs.stream()).distinct().toList();
+        return failover(staying, available, current -> EqualShares.plan(current, staying, heirs));
+    }
+
+    private Proposal.Change failover(
+            List<Term> staying, List<Term> available, Function<List<Holding>, List<Placement>> planner) {
+        List<Placement> layout = grained(new Interleaving(state.layout().ids()).plan(holdings.current(), planner));
         Set<Term> used = new HashSet<>(staying);
         layout.forEach(placement -> used.add(placement.owner()));
         List<Term> workers = available.stream().filter(used::contains).toList();
@@ -300,7 +312,8 @@ final class Proposer {
                             + "; start another first");
         }
         // A worker that has been stopped is still wanted, so that it gets its share back if it restarts.
-        int wanted = isReplaced ? candidates.wanted() : Math.max(active.size(), candidates.wanted()) - 1;
+        boolean keepsItsSize = isReplaced || (!heartbeats.borrowed().isEmpty() && active.size() > candidates.wanted());
+        int wanted = keepsItsSize ? candidates.wanted() : Math.max(active.size(), candidates.wanted()) - 1;
         if (useAllWorkers && leaving > 1) {
             wanted = workers.size();
         }

@@ -109,8 +109,12 @@ final class Restarts {
                 .toList();
     }
 
-    /** The spares that have just come back with much of the state that other workers are still fetching from the store. */
-    List<Term> returned() {
+    /**
+     * The spares that have just come back with much of the state that other workers are still fetching from the store.
+     *
+     * @param mustMoveAnyway whether the lost state has yet to get lasting owners, so that what has landed counts too
+     */
+    List<Term> returned(boolean mustMoveAnyway) {
         noteIds();
         if (candidates.termsOf(Role.SPARE).allMatch(examined::contains)) {
             return List.of();
@@ -122,7 +126,9 @@ final class Restarts {
         examined.addAll(fresh);
         List<EpochState> recovering = fresh.isEmpty()
                 ? List.of()
-                : currentEpochStates().filter(this::isRecovering).toList();
+                : currentEpochStates()
+                        .filter(epochState -> mustMoveAnyway || isRecovering(epochState))
+                        .toList();
         if (recovering.isEmpty()) {
             return List.of();
         }

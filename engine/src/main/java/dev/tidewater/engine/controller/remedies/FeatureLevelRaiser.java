@@ -7,7 +7,6 @@ import dev.tidewater.engine.controller.membership.ControllerPoll;
 import dev.tidewater.engine.controller.storage.ControlCopies;
 import dev.tidewater.engine.protocol.ControllerLevels;
 import dev.tidewater.engine.protocol.FeatureStatus;
-import dev.tidewater.engine.protocol.JoinLevel;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.UpgradeProblem;
@@ -61,7 +60,9 @@ public final class FeatureLevelRaiser {
 
     public void tick() {
         int next = state.requiredLevel() + 1;
-        if (isUnderWay()) {
+        if (isTooLow()) {
+            raiseToLowest();
+        } else if (isUnderWay()) {
             finishIfCopied();
         } else if (!own().supported().includes(next) || holdOn(next).isPresent()) {
             heldNanos = context.nanos();
@@ -79,15 +80,14 @@ public final class FeatureLevelRaiser {
     }
 
     public List<Problem> problems() {
-        int lowest = JoinLevel.lowestFor(context.job());
-        if (state.layout().featureLevel() >= lowest) {
+        if (!isTooLow()) {
             return List.of();
         }
-        String text = "the job processes nothing until its feature level is %d, since %s. Now %s"
-                .formatted(lowest, JoinLevel.REASON, waiting().orElse("the leader's build lacks that level"));
-        return List.of(UpgradeProblem.FEATURE_LEVEL_TOO_LOW
-                .of(context.topics().job(), text)
-                .withRemedy("tidewater raise-feature-level --to " + lowest + " --yes"));
+        String text =
+                "this build processes nothing at feature level %d. It raises the job to level %d once the workers of the earlier build have left. Stop any that still run"
+                        .formatted(
+                                state.layout().featureLevel(), own().supported().min());
+        return List.of(UpgradeProblem.FEATURE_LEVEL_TOO_LOW.of(context.topics().job(), text));
     }
 
     Assessment assess(Remedy.RaiseFeatureLevel remedy) {
@@ -111,6 +111,27 @@ public final class FeatureLevelRaiser {
                 () -> require(level));
     }
 
+    private boolean isTooLow() {
+        return state.layout().featureLevel() < own().supported().min();
+    }
+
+    /** This needs no copy, since a leader that recovers from an older one raises the job again before it admits anybody. */
+    private void raiseToLowest() {
+        int lowest = own().supported().min();
+        if (lackOf(lowest).isPresent()) {
+            return;
+        }
+        if (state.requiredLevel() < lowest) {
+            require(lowest);
+        }
+        bringIntoForce(lowest);
+    }
+
+    private void bringIntoForce(int level) {
+        LOG.info("Feature level {} is in force", level);
+        context.decisions().decide(new ControlEvent.FeatureLevelRaised(level));
+    }
+
     private boolean isUnderWay() {
         return state.requiredLevel() > state.layout().featureLevel();
     }
@@ -124,8 +145,7 @@ public final class FeatureLevelRaiser {
     private void finishIfCopied() {
         int level = state.requiredLevel();
         if (copies.uploaded().filter(copy -> copy.requiredLevel() == level).isPresent()) {
-            LOG.info("Feature level {} is in force", level);
-            context.decisions().decide(new ControlEvent.FeatureLevelRaised(level));
+            bringIntoForce(level);
         }
     }
 

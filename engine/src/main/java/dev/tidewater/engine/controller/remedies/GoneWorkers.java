@@ -4,7 +4,6 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.log.Member;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Remedy;
 
 /** Handles {@link Remedy.WorkerGone}. The word holds for the worker's present term, and not for a later one under the same id. */
@@ -18,10 +17,6 @@ final class GoneWorkers {
     }
 
     Assessment assess(Remedy.WorkerGone remedy) {
-        if (!context.state().layout().has(Feature.GONE_WORKERS)) {
-            return new Assessment.Refused("this needs feature level " + Feature.GONE_WORKERS.level()
-                    + "; see 'tidewater raise-feature-level'");
-        }
         return context.state().members().stream()
                 .filter(member -> member.id().equals(remedy.worker()))
                 .findFirst()

@@ -14,7 +14,6 @@ import dev.tidewater.engine.keyspace.Growth;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.GrowthSighting;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
@@ -118,16 +117,10 @@ public final class GrowthFollower {
             return new Assessment.Refused("name one of the job's stages: " + String.join(", ", stages));
         }
         JobTopology.Input input = inputOf(stage);
-        if (!state.layout().has(Feature.GROWING_INPUTS) && state.requiredLevel() >= Feature.GROWING_INPUTS.level()) {
-            return new Assessment.Refused(
-                    "the job's feature level is being raised, which waits for moves and savepoints; try again when those have ended");
-        }
         if (!state.layout().canFollowGrowth(context.job(), stage)) {
             return new Assessment.Refused(
-                    state.layout().has(Feature.GROWING_INPUTS)
-                            ? "stage " + input.stage()
-                                    + " cannot follow its input to more partitions, since it reads a topic between stages, or is still loading the older rows of a table"
-                            : "the job's feature level is too low for that. Run 'tidewater raise-feature-level' first");
+                    "stage " + input.stage()
+                            + " cannot follow its input to more partitions, since it reads a topic between stages, or is still loading the older rows of a table");
         }
         if (request.countUsedByAll().isPresent()) {
             return completion.assessUsedByAll(stage, request);

@@ -13,6 +13,7 @@ import dev.tidewater.engine.keyspace.GrowthCut;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.InputState;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Report;
 import dev.tidewater.engine.protocol.SourceStatus;
@@ -58,9 +59,13 @@ final class InputResets {
                 .flatMap(epochState -> heartbeats.statusOf(epochState).stream())
                 .filter(status -> status.phase() != RangeStatus.Phase.WAITING)
                 .toList();
-        int id = state.layout().ids().idOfSource(stage, partition);
+        JobTopology layout = state.layout();
+        int id = layout.firstInLog(stage, partition);
         return begun.size() == epochStates.size()
-                ? begun.stream().flatMap(status -> status.sourcesIn(id)).toList()
+                ? begun.stream()
+                        .flatMap(status -> status.bySource().stream())
+                        .filter(source -> layout.firstInLogOf(source.partition()) == id)
+                        .toList()
                 : List.of();
     }
 

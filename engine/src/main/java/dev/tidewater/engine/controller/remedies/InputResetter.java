@@ -121,7 +121,7 @@ final class InputResetter {
     private List<Target> targetsOf(Remedy.ResetInput request, int stage, Log.TopicInfo topic) {
         JobTopology.Input input = inputOf(stage);
         List<Target> targets = new ArrayList<>();
-        for (int partition = 0; partition < input.topicPartitions(); partition++) {
+        for (int partition = 0; partition < input.usedPartitions(); partition++) {
             boolean meant =
                     request.offsets().isEmpty() || offsetIn(request, partition).isPresent();
             if (topic.id().contradicts(input.state().topicId())) {

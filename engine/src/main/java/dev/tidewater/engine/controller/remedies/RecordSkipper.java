@@ -64,7 +64,7 @@ final class RecordSkipper {
                 .log()
                 .estimateEnds(
                         input.topic(),
-                        input.topicPartitions(),
+                        input.usedPartitions(),
                         then.guarding(result -> then.accept(
                                 switch (result) {
                                     case Result.Ok<List<Position>>(List<Position> ends) ->

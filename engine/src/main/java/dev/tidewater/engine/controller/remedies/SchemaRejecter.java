@@ -5,7 +5,6 @@ import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.LeaderContext;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.storage.ControlCopies;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.engine.storage.schema.SchemaSelector;
@@ -49,10 +48,6 @@ public final class SchemaRejecter {
     private Assessment reject(int number, SchemaSelector selector) {
         Stage<?, ?> stage = context.job().stages().get(number);
         List<SchemaVerdict> verdicts = inputOf(number).verdicts();
-        if (!context.state().layout().has(Feature.SCHEMA_VERDICTS)) {
-            return new Assessment.Refused(
-                    "the job's feature level is too low to keep a verdict. Finish upgrading its nodes, or pass each record with 'tidewater skip-record --force'");
-        }
         if (stage.deadLetterTopic() == null) {
             return new Assessment.Refused(
                     "stage " + stage.name()

@@ -127,7 +127,7 @@ final class Sites {
                 .filter(epochState -> epochState.range().partition() != partition);
     }
 
-    /** As the job numbers them. */
+    /** As the job numbers them. For a record in a shared log, it is the first of those that read it. */
     OptionalInt partitionOf(CallSite site) {
         JobTopology layout = state.layout();
         int index = site.partition().index();
@@ -137,9 +137,9 @@ final class Sites {
                     return input.stage().equals(site.stage())
                             && input.topic().equals(site.partition().topic())
                             && index >= 0
-                            && index < (site.isTimer() ? input.partitions() : input.topicPartitions());
+                            && index < (site.isTimer() ? input.partitions() : input.usedPartitions());
                 })
-                .map(stage -> layout.ids().idOfSource(stage, index))
+                .map(stage -> site.isTimer() ? layout.partitionOf(stage, index) : layout.firstInLog(stage, index))
                 .findFirst();
     }
 }

@@ -69,7 +69,7 @@ final class VerdictBounds {
     /** Empty until every range has answered. A later epoch gets its keys from these, and hears of the verdict with them. */
     private Optional<List<Long>> furthestReads(int stage, SchemaVerdict verdict) {
         List<Long> bounds = new ArrayList<>(
-                Collections.nCopies(state.layout().inputs().get(stage).topicPartitions(), Long.MIN_VALUE));
+                Collections.nCopies(state.layout().inputs().get(stage).usedPartitions(), Long.MIN_VALUE));
         for (int partition : state.layout().partitionsOf(stage).toArray()) {
             for (EpochState epoch : state.currentIn(Range.whole(partition)).toList()) {
                 List<VerdictReport> answers = reportsOf(epoch.owner(), verdict)

@@ -15,7 +15,6 @@ import dev.tidewater.engine.port.OutputMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.TopicUse;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Request;
@@ -58,8 +57,8 @@ final class PartCopier {
     private final Map<Term, String> problems = new TreeMap<>();
     private final Backoff publishing;
 
-    /** The files that need no copy, by their ids; empty unless the savepoint is incremental. */
-    private Optional<Map<String, SstFile>> pooled = Optional.empty();
+    /** The files that need no copy, by their ids. */
+    private Map<String, SstFile> pooled = Map.of();
 
     PartCopier(
             LeaderContext context,
@@ -78,8 +77,7 @@ final class PartCopier {
 
     /** A copy of a cut that never counted could be taken for a part of the cut that the next leader makes. */
     void start() {
-        context.decisions()
-                .whenDurable(state.layout().has(Feature.INCREMENTAL_SAVEPOINTS) ? this::joinPool : this::poll);
+        context.decisions().whenDurable(this::joinPool);
     }
 
     private void joinPool() {
@@ -94,7 +92,7 @@ final class PartCopier {
                         .ifPresent(
                                 _ -> context.ports().tasks().submit(Tasks.Kind.UPKEEP, () -> pool.join(bases), then)),
                 files -> {
-                    pooled = Optional.of(files);
+                    pooled = files;
                     poll();
                 });
     }
@@ -141,10 +139,10 @@ final class PartCopier {
         Member member = state.member(term);
         List<SstFile> known = parts.stream()
                 .flatMap(part -> part.layers().stream())
-                .flatMap(layer -> pooled.map(files -> files.get(layer.run().id())).stream())
+                .flatMap(layer -> Optional.ofNullable(pooled.get(layer.run().id())).stream())
                 .distinct()
                 .toList();
-        Request request = new Request.CopyParts(id, parts, pooled.isPresent(), known);
+        Request request = new Request.CopyParts(id, parts, true, known);
         context.ask(member.address(), request, Response.PartsCopied.class, result -> {
             asked.remove(term);
             if (result instanceof Result.Ok<Response.PartsCopied>(Response.PartsCopied answer)) {

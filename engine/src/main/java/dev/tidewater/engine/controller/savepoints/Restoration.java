@@ -22,7 +22,9 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.StoreMarker;
+import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -100,6 +102,10 @@ public final class Restoration {
                             }
                             Savepoint savepoint = entry.get().manifest().orElseThrow();
                             levelObstacle(savepoint, present.layout())
+                                    .or(() -> present.layout()
+                                            .until()
+                                            .flatMap(until ->
+                                                    endObstacle(context.job(), savepoint, present.layout(), until)))
                                     .or(() -> obstacle(context.job(), origin, savepoint))
                                     .or(() -> present.obstacle(savepoint))
                                     .ifPresentOrElse(
@@ -307,6 +313,36 @@ public final class Restoration {
         return Optional.of(
                 "it was made at feature level %d, and the job would start at level %d. Leave out --feature-level"
                         .formatted(savepoint.featureLevel(), topology.featureLevel()));
+    }
+
+    private static Optional<String> endObstacle(Job job, Savepoint savepoint, JobTopology layout, Until until) {
+        return savepoint.parts().stream()
+                .filter(part -> isPastItsEnd(job, part, savepoint.placeOf(part), layout, until))
+                .findFirst()
+                .map(part -> "its stage " + savepoint.placeOf(part).input().stage()
+                        + " is past --until already. Take an earlier savepoint, or give a later end")
+                .or(() -> savepoint.inputs().stream()
+                        .filter(input -> until.mayBePassedInSteps(savepoint.takenMillis(), job, input.stage()))
+                        .findFirst()
+                        .map(input -> "its stage " + input.stage()
+                                + " has steppingAtMost, so nothing shows whether it is past --until already."
+                                + " Take a savepoint from over a minute before the end, or give a later end"));
+    }
+
+    private static boolean isPastItsEnd(
+            Job job, Checkpoint part, Savepoint.Place place, JobTopology layout, Until until) {
+        boolean isSameTopic = layout.inputs().stream()
+                .anyMatch(input ->
+                        place.input().topicId().equals(Optional.of(input.state().topicId())));
+        List<Long> ends = isSameTopic ? until.endsOf(place.input().topic()) : List.of();
+        return part.sources(place.partition()).anyMatch(source -> {
+            Checkpoint read = part.in(source);
+            long furthest = read.source().readEnds().stream()
+                    .mapToLong(LeaderEpochEnd::offset)
+                    .reduce(read.offset(), Math::max);
+            return until.isPassedAt(read.watermark(), job, place.input().stage())
+                    || (source.partition() < ends.size() && furthest > ends.get(source.partition()));
+        });
     }
 
     private static Optional<String> obstacle(Job job, Origin origin, Savepoint savepoint) {

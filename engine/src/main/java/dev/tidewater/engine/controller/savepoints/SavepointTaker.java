@@ -19,6 +19,7 @@ import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
 import dev.tidewater.engine.protocol.Stop;
+import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.protocol.problem.JobProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.store.StoreGuard;
@@ -127,6 +128,9 @@ public final class SavepointTaker {
     Optional<String> begin(SavepointId id, String label, boolean stop) {
         if (state.savings().stream().anyMatch(saving -> saving.id().equals(id))) {
             return Optional.empty();
+        }
+        if (state.layout().until().isPresent()) {
+            return Optional.of("the job takes no savepoint: " + Until.CANNOT_GO_ON);
         }
         if (state.graph().drain().isPresent()) {
             return Optional.of("the job's graph is being changed; try again in a few seconds");

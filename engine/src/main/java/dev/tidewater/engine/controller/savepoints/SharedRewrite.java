@@ -5,7 +5,6 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Request;
@@ -159,8 +158,7 @@ public final class SharedRewrite {
 
     /** Other code might place keys by another hash. */
     private boolean mayHelp(Message.Join join) {
-        return layout.has(Feature.SHARED_REWRITES)
-                && join.info().featureLevels().includes(layout.featureLevel())
+        return join.info().featureLevels().includes(layout.featureLevel())
                 && (origin.build().isEmpty() || join.code().build().equals(origin.build()))
                 && join.code().schema().stages().equals(origin.schema().stages());
     }

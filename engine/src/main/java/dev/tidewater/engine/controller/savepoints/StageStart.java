@@ -9,7 +9,6 @@ import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.TopicId;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.checkpoint.AddedSource;
 import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
@@ -371,7 +370,7 @@ final class StageStart {
                                 offset,
                                 watermark,
                                 List.of(),
-                                layout.has(Feature.PACKED_LAYERS) ? PackedLayers.of(within) : within,
+                                PackedLayers.of(within),
                                 List.of())
                         .noting(notes)
                         .withBroadcastPast(past)

@@ -40,7 +40,7 @@ record FirstRecordSince(Log log, long millis) {
     /** Such an offset is Kafka's own answer, since a read ends at an open transaction's first record. So its time is late enough. */
     private void peek(Partition partition, long offset, long stable, Consumer<Result<Long>> then) {
         String hidden = "a sender's transaction at offset " + stable + " of " + partition
-                + " is still open, and hides the first record of the --start time. The job starts when that commits or times out";
+                + " is still open, and hides the first record of the time that was given. The job starts when that commits or times out";
         log.isPlainRecord(
                 partition,
                 offset,

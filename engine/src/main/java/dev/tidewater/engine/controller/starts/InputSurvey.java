@@ -3,11 +3,13 @@ package dev.tidewater.engine.controller.starts;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.log.Obstacle;
+import dev.tidewater.engine.keyspace.SharedLogs;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Topics;
@@ -61,14 +63,14 @@ public final class InputSurvey {
         this.<Log.TopicInfo>askEach(
                 used.size(), (i, answer) -> ports.log().describeTopic(used.get(i), answer), infos -> {
                     Function<String, Log.TopicInfo> infoOf = topic -> infos.get(used.indexOf(topic));
-                    JobTopology layout = shell.apply(
+                    JobTopology layout = withSharedLogs(shell.apply(
                             job.stages().stream()
                                     .map(stage -> inputOf(stage, infoOf.apply(topics.inputOf(stage))))
                                     .toList(),
                             topics.outputsOf(job).stream()
                                     .map(topic -> new JobTopology.Topic(
                                             topic, infoOf.apply(topic).partitions()))
-                                    .toList());
+                                    .toList()));
                     this.<Log.Extent>askEach(
                             layout.inputPartitions(),
                             (id, answer) -> ports.log().extent(layout.source(id), answer),
@@ -145,7 +147,7 @@ public final class InputSurvey {
                 .toList();
     }
 
-    private void resolve(
+    void resolve(
             StartAt start,
             List<Partition> partitions,
             List<Log.Extent> extents,
@@ -209,6 +211,18 @@ public final class InputSurvey {
                 InputState.of(info.id()).withAwaits(awaits));
     }
 
+    private JobTopology withSharedLogs(JobTopology layout) {
+        JobTopology result = layout;
+        for (int stage = 0; stage < layout.inputs().size() && layout.has(Feature.SHARED_LOGS); stage++) {
+            if (job.stages().get(stage).isInternal()) {
+                int partitions = layout.inputs().get(stage).partitions();
+                result = result.with(
+                        stage, SharedLogs.toFit(partitions, ports.log().batchesPerSecond()));
+            }
+        }
+        return result;
+    }
+
     private JobTopology withPasts(JobTopology layout) {
         JobTopology result = layout;
         for (int stage = 0; stage < layout.inputs().size(); stage++) {
@@ -250,7 +264,7 @@ public final class InputSurvey {
                 .toList();
     }
 
-    private <T> void askEach(int count, BiConsumer<Integer, Consumer<Result<T>>> question, Consumer<List<T>> then) {
+    <T> void askEach(int count, BiConsumer<Integer, Consumer<Result<T>>> question, Consumer<List<T>> then) {
         Backoff.persistAll(
                 ports.loop(),
                 count,

@@ -111,7 +111,8 @@ final class RangeProgress {
         }
         ends.beginRound(doubted);
         return new Backlog(
-                RangeStatus.lagOf(ranges), Duration.ofNanos(waitedNanos).toMillis());
+                RangeStatus.lagOf(ranges, state.layout()::firstInLogOf),
+                Duration.ofNanos(waitedNanos).toMillis());
     }
 
     /** Records behind an open transaction have not arrived yet, and a preload file's offsets say nothing of Kafka's. */

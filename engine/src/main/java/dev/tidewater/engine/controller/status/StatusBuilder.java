@@ -220,12 +220,13 @@ public final class StatusBuilder {
                         Math.max(moving, moves.size()),
                         bytesLanded),
                 workers,
-                problems(workers, unowned),
+                state.layout().hasEnded() ? List.of() : problems(workers, unowned),
                 List.copyOf(state.history()),
                 unowned,
                 state.remedies().skipped(),
                 Optional.of(features.get()),
-                trends.hotKeys());
+                trends.hotKeys(),
+                state.layout().until());
     }
 
     private JobStatus.Stage stageOf(int number) {
@@ -240,7 +241,8 @@ public final class StatusBuilder {
                 job.sendersTo(stage).stream().map(Stage::name).toList(),
                 input.topicPartitions() - input.partitions(),
                 input.history().mostReaders(),
-                input.history().hasGrown() && input.state().countUsedByAll() < input.topicPartitions());
+                input.history().hasGrown() && input.state().countUsedByAll() < input.topicPartitions(),
+                input.sharedLogs());
     }
 
     /** With several stages, a range's number does not say where to look in Kafka. */

@@ -63,9 +63,9 @@ public final class StageTrimmer {
         }
         dueNanos = ports.loop().nanos() + INTERVAL.toNanos();
         Map<Integer, List<Checkpoint>> byPartition = roots.stream()
-                .collect(Collectors.groupingBy(root -> root.range().partition(), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(root -> logOf(root, layout), TreeMap::new, Collectors.toList()));
         Map<Integer, Long> fallenBack = fallbacks.stream()
-                .collect(Collectors.toMap(fallback -> fallback.range().partition(), Checkpoint::offset, Math::min));
+                .collect(Collectors.toMap(fallback -> logOf(fallback, layout), Checkpoint::offset, Math::min));
         Map<String, List<Map.Entry<Partition, Long>>> unneeded = new TreeMap<>();
         byPartition.forEach((number, readers) -> {
             Partition partition = layout.source(number);
@@ -75,7 +75,10 @@ public final class StageTrimmer {
                             .get(layout.stageOf(number))
                             .state()
                             .hasBeenResetSince(partition.index(), root.epoch()));
-            if (topics.useOf(partition.topic()) == TopicUse.BETWEEN_STAGES && !resetting && coverAllKeys(readers)) {
+            if (topics.useOf(partition.topic()) == TopicUse.BETWEEN_STAGES
+                    && !resetting
+                    && layout.readersOf(layout.stageOf(number), partition.index())
+                            .allMatch(home -> coverAllKeys(home, readers))) {
                 long read = readers.stream().mapToLong(Checkpoint::offset).min().orElseThrow();
                 long needed =
                         Math.min(Math.min(read, fallenBack.getOrDefault(number, read)), floors.applyAsLong(partition));
@@ -89,6 +92,11 @@ public final class StageTrimmer {
             }
         });
         unneeded.forEach(this::trimPromptly);
+    }
+
+    /** A log that partitions share is trimmed behind the slowest of them all. */
+    private static int logOf(Checkpoint checkpoint, JobTopology layout) {
+        return layout.firstInLogOf(checkpoint.range().partition());
     }
 
     /** A stamp can be ahead by one limit, and its batch is taken for another. */
@@ -120,9 +128,10 @@ public final class StageTrimmer {
     }
 
     /** A range that has never been adopted has no checkpoint, and has read nothing. */
-    private static boolean coverAllKeys(List<Checkpoint> readers) {
+    private static boolean coverAllKeys(int partition, List<Checkpoint> readers) {
         int covered = Slice.ALL.from();
         for (Slice slice : readers.stream()
+                .filter(root -> root.range().partition() == partition)
                 .map(root -> root.range().slice())
                 .sorted(Comparator.comparingInt(Slice::from))
                 .toList()) {

@@ -7,7 +7,6 @@ import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.TableLoad;
@@ -68,12 +67,6 @@ final class TableLoads {
             if (!sample.showsGrowth(stage.partitioner())
                     || !extents.stream().allMatch(extent -> PreloadOffsets.canHold(partitions.size(), extent.end()))) {
                 onWritten(List.of());
-                return;
-            }
-            if (!topology.has(Feature.GROWN_TABLES)) {
-                onRefused("topic " + stage.input()
-                        + " has gained partitions, and loading such a table takes feature level "
-                        + Feature.GROWN_TABLES.level() + ". Start the job without --feature-level");
                 return;
             }
             LOG.info(

@@ -1,10 +1,9 @@
 package dev.tidewater.engine.controller.ticks;
 
-import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
-import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.time.ticks.LastTick;
 import dev.tidewater.engine.time.ticks.Tick;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -49,26 +48,9 @@ final class TickWriter {
 
     /** Answers with the last tick in the topic, if that ends in one. */
     void readLast(Consumer<Optional<Tick>> then, Runnable otherwise) {
-        Consumer<String> fail = detail -> {
+        new LastTick(ports.log(), log).readIfNew(then, detail -> {
             onFailure(detail);
             otherwise.run();
-        };
-        ports.log().estimateExtent(log, extent -> {
-            switch (extent) {
-                case Result.Failed<Log.Extent> failed -> fail.accept(failed.detail());
-                case Result.Ok<Log.Extent>(Log.Extent found)
-                when found.end() == found.start() -> then.accept(Optional.empty());
-                case Result.Ok<Log.Extent>(Log.Extent found) ->
-                    ports.log().read(log, found.end() - 1, 1, read -> {
-                        switch (read) {
-                            case Result.Failed<Records> failed
-                            when failed.fault() == Result.Fault.UNAVAILABLE -> fail.accept(failed.detail());
-                            case Result.Failed<Records> _ -> then.accept(Optional.empty());
-                            case Result.Ok<Records>(Records records) ->
-                                then.accept(records.count() == 0 ? Optional.empty() : Tick.at(records, 0));
-                        }
-                    });
-            }
         });
     }
 

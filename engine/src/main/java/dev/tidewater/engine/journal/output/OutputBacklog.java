@@ -37,6 +37,11 @@ final class OutputBacklog {
     void add(OutputBatch batch, Runnable onPublished) {
         if (entries.isEmpty()) {
             nextSequence = Math.max(nextSequence, batch.firstSequence());
+        } else if (batch.firstSequence() != endSequence()) {
+            // A gap or an overlap would give later records the sequences of others, and the broker would drop them as
+            // repeats.
+            throw new IllegalStateException("the records for " + batch.partition() + " go on at sequence "
+                    + batch.firstSequence() + ", not " + endSequence());
         }
         entries.add(new Entry(batch, onPublished));
     }

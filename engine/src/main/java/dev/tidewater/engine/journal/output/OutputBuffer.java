@@ -3,8 +3,6 @@ package dev.tidewater.engine.journal.output;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.util.List;
@@ -15,14 +13,14 @@ public final class OutputBuffer {
     private final Partition partition;
     private final ByteWriter records = new ByteWriter(256);
     private final String writer;
-    private final FeatureGate features;
+
     private int count;
     private long nextSequence;
 
     /** @param writer from {@link ResultIds#writerOf} */
-    public OutputBuffer(OutputTopic topic, int partition, String writer, FeatureGate features) {
+    public OutputBuffer(OutputTopic topic, int partition, String writer) {
         this.writer = writer;
-        this.features = features;
+
         this.topic = topic;
         this.partition = new Partition(topic.name(), partition);
     }
@@ -38,10 +36,6 @@ public final class OutputBuffer {
     /** That of the first record which no sealed commit has. */
     public long nextSequence() {
         return nextSequence;
-    }
-
-    public boolean hasFloor() {
-        return topic.hasFloor(partition.index());
     }
 
     public int size() {
@@ -61,8 +55,8 @@ public final class OutputBuffer {
     }
 
     public void add(OutputRecords.Entry entry) {
-        boolean getsId = topic.hasIds() && features.has(Feature.OUTPUT_IDS);
-        OutputRecords.write(records, getsId ? ResultIds.addTo(entry, writer, nextSequence + count) : entry);
+
+        OutputRecords.write(records, topic.hasIds() ? ResultIds.addTo(entry, writer, nextSequence + count) : entry);
         count++;
     }
 

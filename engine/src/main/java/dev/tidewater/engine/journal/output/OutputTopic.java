@@ -94,10 +94,6 @@ public final class OutputTopic {
         return floors.containsKey(partition);
     }
 
-    public boolean hasAllFloors() {
-        return floors.size() >= partitions;
-    }
-
     void setFloor(int partition, Position floor) {
         floors.put(partition, floor);
     }

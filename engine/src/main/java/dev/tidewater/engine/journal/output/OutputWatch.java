@@ -36,9 +36,7 @@ public final class OutputWatch {
 
     private final Ports ports;
     private final Map<String, OutputTopic> topics = new LinkedHashMap<>();
-    private final Map<String, Backoff> unheard = new LinkedHashMap<>();
-    /** Those of them of which more than floors is missing. */
-    private final Set<String> undescribed = new HashSet<>();
+    private final Map<String, Backoff> undescribed = new LinkedHashMap<>();
 
     private final Map<String, String> unguarded = new LinkedHashMap<>();
     private final Map<Partition, String> floorless = new LinkedHashMap<>();
@@ -71,9 +69,8 @@ public final class OutputWatch {
         return copies;
     }
 
-    /** @param awaitsFloors whether the term has to have asked for every floor before it processes */
-    public boolean isReady(boolean awaitsFloors) {
-        return (awaitsFloors ? unheard.isEmpty() : undescribed.isEmpty()) && unguarded.isEmpty();
+    public boolean isReady() {
+        return undescribed.isEmpty() && unguarded.isEmpty();
     }
 
     public Optional<Position> floorOf(Partition partition) {
@@ -86,20 +83,15 @@ public final class OutputWatch {
         learnFloor(topic(partition.topic()), partition, new Backoff(ports.loop()), onLearnt);
     }
 
-    /**
-     * @param awaitsFloors as for {@link #isReady}
-     * @param needsAFloor whether records wait for the end of a partition
-     */
-    public Stream<Problem> problems(boolean awaitsFloors, Predicate<Partition> needsAFloor) {
+    /** @param needsAFloor whether records wait for the end of a partition */
+    public Stream<Problem> problems(Predicate<Partition> needsAFloor) {
         Stream<Problem> floors = floorless.entrySet().stream()
                 .filter(each -> needsAFloor.test(each.getKey()))
                 .limit(1)
                 .map(each -> OutputProblem.OUTPUT_UNAVAILABLE.of(
                         each.getKey(),
-                        (awaitsFloors ? "cannot commit" : "holds back results") + " until Kafka describes "
-                                + each.getKey() + ": " + each.getValue()));
-        Stream<Problem> topics = unheard.entrySet().stream()
-                .filter(topic -> awaitsFloors || undescribed.contains(topic.getKey()))
+                        "holds back results until Kafka describes " + each.getKey() + ": " + each.getValue()));
+        Stream<Problem> topics = undescribed.entrySet().stream()
                 .flatMap(topic -> topic.getValue().problem().stream()
                         .map(why -> OutputProblem.OUTPUT_UNAVAILABLE.of(
                                 topic.getKey(),
@@ -142,8 +134,7 @@ public final class OutputWatch {
 
     private void learnAbout(OutputTopic topic, Duration interval, Runnable onLearnt) {
         Backoff backoff = new Backoff(ports.loop());
-        unheard.put(topic.name(), backoff);
-        undescribed.add(topic.name());
+        undescribed.put(topic.name(), backoff);
         backoff.<Integer>persist(
                 then -> askForLimit(topic, then),
                 _ -> backoff.<Optional<String>>persist(then -> guard(topic, then), _ -> {
@@ -151,7 +142,6 @@ public final class OutputWatch {
                     undescribed.remove(topic.name());
                     onLearnt.run();
                     learnFloors(topic, backoff, onLearnt, () -> {
-                        unheard.remove(topic.name());
                         onLearnt.run();
                         refreshLater(topic, interval, 1);
                     });

@@ -132,11 +132,16 @@ final class PartitionPublisher {
         this.sender = new BatchSender(ports, partition, watch, stamps);
     }
 
+    /** The caller must call {@link #onAdded} once it has added all that it has. */
     void add(OutputBatch batch, Runnable onPublished) {
         backlog.add(batch, onPublished);
         floors.onCommitted(batch.floor());
+    }
+
+    /** @param floor that of the first batch that was just added */
+    void onAdded(Position floor) {
         if (state instanceof Idle) {
-            begin(batch.floor());
+            begin(floor);
         } else if (backlog.nextSequence() == 0) {
             ports.witness().saw(CoverageMark.BATCH_WAITED_FOR_THE_FIRST);
         }

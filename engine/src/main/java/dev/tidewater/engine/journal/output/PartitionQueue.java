@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** One term's unpublished batches for one partition, by commit. Those that are held back wait here, where its publisher cannot see them. */
+/** One term's unpublished batches for one partition, by commit. Those that are held back or paced wait here, where its publisher cannot see them. */
 final class PartitionQueue {
     private record Entry(long commit, OutputBatch batch, Runnable onPublished) {}
 
@@ -23,6 +23,7 @@ final class PartitionQueue {
 
     private Deque<Entry> held = new ArrayDeque<>();
     private long bytes;
+    private long heldBytes;
 
     PartitionQueue(PartitionPublisher publisher) {
         this.publisher = publisher;
@@ -35,12 +36,19 @@ final class PartitionQueue {
     /** The batch is held until {@link #passBefore} lets it go. */
     void add(long commit, OutputBatch batch, Runnable onPublished) {
         bytes += batch.records().length;
+        heldBytes += batch.records().length;
         held.add(new Entry(commit, batch, onPublished));
     }
 
+    /** Those that it lets go can leave in one batch. */
     void passBefore(long commit) {
-        while (!held.isEmpty() && held.getFirst().commit() < commit) {
+        if (!holdsAnyBefore(commit)) {
+            return;
+        }
+        Position floor = held.getFirst().batch().floor();
+        while (holdsAnyBefore(commit)) {
             Entry entry = held.removeFirst();
+            heldBytes -= entry.batch().records().length;
             passed.add(entry.commit());
             publisher.add(entry.batch(), () -> {
                 passed.removeFirst();
@@ -48,10 +56,19 @@ final class PartitionQueue {
                 entry.onPublished().run();
             });
         }
+        publisher.onAdded(floor);
     }
 
     boolean holdsAny() {
         return !held.isEmpty();
+    }
+
+    boolean holdsAnyBefore(long commit) {
+        return holdsAny() && held.getFirst().commit() < commit;
+    }
+
+    long heldBytes() {
+        return heldBytes;
     }
 
     /** The first batch that is held, if all before it are published. */
@@ -69,7 +86,7 @@ final class PartitionQueue {
     }
 
     boolean hasAnyBefore(long commit) {
-        return passed.isEmpty() ? holdsAny() && held.getFirst().commit() < commit : passed.getFirst() < commit;
+        return passed.isEmpty() ? holdsAnyBefore(commit) : passed.getFirst() < commit;
     }
 
     long bytes() {

@@ -21,6 +21,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -54,11 +55,16 @@ public final class Publisher {
     private final FenceCheck fenceCheck;
     private final Runnable onProgress;
     private final Map<Partition, PartitionQueue> queues = new LinkedHashMap<>();
+    private final Map<String, BatchPacer> pacers = new LinkedHashMap<>();
     private final NavigableMap<Long, Unpublished> unpublished = new TreeMap<>();
     private Optional<AbsenceProof> unfenced = Optional.empty();
     private boolean journalIsWaived;
     private BooleanSupplier floorsAreFirm = () -> unfenced.isPresent() && !journalIsWaived;
     private long publishedThrough;
+
+    /** Somebody waits for the commits before this one, so they are not paced. */
+    private long awaitedBefore;
+
     private long backlogBytes;
     private long backlogBatches;
     private long backlogRecords;
@@ -105,6 +111,11 @@ public final class Publisher {
         watch.topic(topic).markAsInput();
     }
 
+    /** Has the batches for a topic go through a {@link BatchPacer}. */
+    public void pace(String topic, LongSupplier nanosPerBatch, long fullBytes) {
+        pacers.put(topic, new BatchPacer(ports.loop(), nanosPerBatch, fullBytes, this::pass));
+    }
+
     /** Says that nobody else had published for the term by a time, which spares the commits added next a search. */
     public void wasUnfencedAt(AbsenceProof evidence) {
         unfenced = journalIsWaived ? unfenced : Optional.of(evidence.confirmed(ports));
@@ -131,6 +142,7 @@ public final class Publisher {
         if (commit.outputs().isEmpty()) {
             onFinished(number, entry);
         }
+        pacers.values().forEach(BatchPacer::sendDue);
     }
 
     /** Adds a batch that {@link #whenPublished} knows nothing of. Each partition's must come in order. */
@@ -141,7 +153,24 @@ public final class Publisher {
             count(batch, -1);
             onPublished.run();
         });
-        queue.passBefore(firstHeldCommit.applyAsLong(batch.partition()));
+        offer(queue);
+    }
+
+    private void offer(PartitionQueue queue) {
+        BatchPacer pacer = pacers.get(queue.publisher().partition().topic());
+        if (pacer == null) {
+            pass(queue);
+        } else if (queue.holdsAnyBefore(firstHeldCommitOf(queue))) {
+            pacer.offer(queue, queue.holdsAnyBefore(awaitedBefore));
+        }
+    }
+
+    private void pass(PartitionQueue queue) {
+        queue.passBefore(firstHeldCommitOf(queue));
+    }
+
+    private long firstHeldCommitOf(PartitionQueue queue) {
+        return firstHeldCommit.applyAsLong(queue.publisher().partition());
     }
 
     /** From now on it sends a partition nothing of the commit that this function gives, or of a later one. */
@@ -151,14 +180,15 @@ public final class Publisher {
 
     /** Says that the function of {@link #holdFrom} may give later commits. */
     public void onHoldsNarrowed() {
-        queues.forEach((partition, queue) -> {
-            if (queue.holdsAny()) {
-                queue.passBefore(firstHeldCommit.applyAsLong(partition));
-            }
-        });
+        offerAll();
     }
 
-    /** The next batch of each partition that waits only for a hold. */
+    private void offerAll() {
+        queues.values().stream().filter(PartitionQueue::holdsAny).toList().forEach(this::offer);
+        pacers.values().forEach(BatchPacer::sendDue);
+    }
+
+    /** The next batch of each partition that waits only for a hold, or for its pacer. */
     public List<Carried> heldHeads() {
         return queues.values().stream()
                 .flatMap(queue -> queue.heldHead().stream())
@@ -213,12 +243,17 @@ public final class Publisher {
         queueOf(resumption.partition()).publisher().resume(resumption);
     }
 
-    /** Runs an action once the outputs of all commits added so far are in their topics. */
+    /** Runs an action once the outputs of all commits added so far are in their topics. Those wait for no pacer from now on. */
     public void whenPublished(Runnable action) {
         if (unpublished.isEmpty()) {
             action.run();
         } else {
-            unpublished.lastEntry().getValue().waiters.add(action);
+            Unpublished last = unpublished.lastEntry().getValue();
+            last.waiters.add(action);
+            awaitedBefore = last.lastCommit + 1;
+            if (!pacers.isEmpty()) {
+                offerAll();
+            }
         }
     }
 

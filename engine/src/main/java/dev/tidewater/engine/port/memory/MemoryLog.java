@@ -245,9 +245,6 @@ public class MemoryLog implements Log {
     }
 
     @Override
-    public void allowZstd() {}
-
-    @Override
     public Optional<String> throttling() {
         return Optional.empty();
     }
@@ -338,6 +335,11 @@ public class MemoryLog implements Log {
     @Override
     public int firstSequence() {
         return 0;
+    }
+
+    @Override
+    public int batchesPerSecond() {
+        return KAFKA_BATCHES_PER_SECOND;
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.JobId;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Mend;
 import dev.tidewater.engine.protocol.Observation;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import dev.tidewater.engine.protocol.Remedy;
@@ -147,6 +148,14 @@ public final class Client {
         persist(attempt -> tryScan(scan, from, attempt), deadline(), then);
     }
 
+    /** If this fails and is no {@linkplain #isRefusal refusal}, the change may or may not be made. The same request can be sent again. */
+    public void mend(Mend mend, Consumer<Result<Mend.Answer>> then) {
+        this.<Response.Mended>persist(
+                attempt -> tryMend(mend, attempt),
+                deadline(),
+                result -> then.accept(result.map(Response.Mended::answer)));
+    }
+
     /** How the job spells its keys. That comes with the routes, so it needs a controller no more than a read of this stage does. */
     public void keySpelling(String stage, Consumer<Result<KeySpelling>> then) {
         persist(
@@ -252,24 +261,51 @@ public final class Client {
     }
 
     private void tryRead(Request.Read request, Consumer<Result<Response.Value>> then) {
-        Optional<Address> known = ownerOf(request);
+        tryOwner(new Request.Locate(stageOf(request), request.key()), request, Response.Value.class, then);
+    }
+
+    /** Mends came at the feature level of scans. */
+    private void tryMend(Mend mend, Consumer<Result<Response.Mended>> then) {
+        Request.Locate key = new Request.Locate(mend.stage(), mend.key());
+        Runnable ask = () -> tryOwner(key, new Request.MakeMend(mend), Response.Mended.class, then);
+        if (answersScans) {
+            ask.run();
+            return;
+        }
+        locate(key, why -> {
+            if (answersScans) {
+                ask.run();
+            } else {
+                String reason = why.equals(NO_OWNER) ? Mend.REFUSED + lackOf(Feature.MENDS) : why;
+                then.accept(Result.failed(Result.Fault.UNAVAILABLE, reason));
+            }
+        });
+    }
+
+    private <T extends Response> void tryOwner(
+            Request.Locate key, Request request, Class<T> answer, Consumer<Result<T>> then) {
+        Optional<Address> known = ownerOf(key);
         if (known.isEmpty()) {
             locate(
-                    new Request.Locate(stageOf(request), request.key()),
-                    why -> ownerOf(request)
+                    key,
+                    why -> ownerOf(key)
                             .ifPresentOrElse(
-                                    owner -> exchange.call(
-                                            owner, instance, request, Response.Value.class, callTimeout, then),
+                                    owner -> exchange.call(owner, instance, request, answer, callTimeout, then),
                                     () -> then.accept(Result.failed(Result.Fault.UNAVAILABLE, why))));
             return;
         }
-        exchange.call(known.get(), instance, request, Response.Value.class, callTimeout, result -> {
+        exchange.call(known.get(), instance, request, answer, callTimeout, result -> {
             if (isFinal(result)) {
                 then.accept(result);
             } else {
-                locate(new Request.Locate(stageOf(request), request.key()), why -> then.accept(result));
+                locate(key, _ -> then.accept(result));
             }
         });
+    }
+
+    private static String lackOf(Feature feature) {
+        return "the job needs feature level " + feature.level()
+                + " for that; once all its nodes are upgraded, run 'tidewater raise-feature-level'";
     }
 
     private void tryScan(Scan scan, Scan.Cursor from, Consumer<Result<Scan.Page>> then) {
@@ -300,8 +336,7 @@ public final class Client {
     /** Just after a leader has answered. */
     private String whyUnrouted(Scan scan, Scan.Cursor from) {
         if (!answersScans) {
-            return Scan.REFUSED + "the job needs feature level " + Feature.SCANS.level()
-                    + " for that; once all its nodes are upgraded, run 'tidewater raise-feature-level'";
+            return Scan.REFUSED + lackOf(Feature.SCANS);
         }
         return routesOf(scan.stage())
                         .filter(it -> !from.fits(layoutOf(it), it.partitions()))
@@ -355,9 +390,9 @@ public final class Client {
         return read.stage().isEmpty() ? defaultStage : read.stage();
     }
 
-    private Optional<Address> ownerOf(Request.Read read) {
-        return routesOf(stageOf(read))
-                .flatMap(known -> known.ownerOf(known.partitionOf(read.key()), Keys.hash(read.key())));
+    private Optional<Address> ownerOf(Request.Locate route) {
+        return routesOf(route.stage())
+                .flatMap(known -> known.ownerOf(known.partitionOf(route.key()), Keys.hash(route.key())));
     }
 
     private Optional<Address> ownerOf(Scan scan, Scan.Cursor from) {
@@ -403,7 +438,8 @@ public final class Client {
     /** Whether the request itself is at fault, and not the moment. */
     public static boolean isRefusal(Result.Failed<?> failed) {
         return failed.detail().startsWith(ReadAnswer.TOO_LARGE)
-                || failed.detail().startsWith(Scan.REFUSED);
+                || failed.detail().startsWith(Scan.REFUSED)
+                || failed.detail().startsWith(Mend.REFUSED);
     }
 
     /** A refusal to start explains every other failure. After it come a leader's, a standby's trouble, and silence. */

@@ -222,6 +222,14 @@ final class GuardedStore implements ObjectStore {
     }
 
     @Override
+    public void download(String name, long position, int length, Disk disk) throws IOException {
+        track("a read", length, () -> {
+            store.download(name, position, length, disk);
+            return Result.Done.DONE;
+        });
+    }
+
+    @Override
     public void delete(String name) throws IOException {
         deleteAll(List.of(name));
     }

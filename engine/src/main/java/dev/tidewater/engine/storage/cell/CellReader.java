@@ -2,11 +2,21 @@ package dev.tidewater.engine.storage.cell;
 
 import dev.tidewater.engine.wire.ByteReader;
 import dev.tidewater.engine.wire.MalformedException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** A reusable cursor over encoded cells. It starts before the first. */
 @SuppressWarnings("MissingImplementsComparable") // A cursor moves, so it has no lasting order.
 public final class CellReader {
+    private static final VarHandle HEADERS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** All of such a header but the byte of the name. */
+    private static final int LENGTHS = 0xFF00FFFF;
+
+    private static final int ANY_BYTE = 0x100;
+
     private final ByteReader in = new ByteReader(CellNames.FIRST);
     private byte[] name = new byte[32];
     private int nameLength;
@@ -163,7 +173,9 @@ public final class CellReader {
                 matched = next;
             }
             length = common + suffix;
-            at = end;
+            at = suffix == 1
+                    ? endOfNeighbours(bytes, at, end - at, limit, lastByteBound(common, matched, target))
+                    : end;
         }
         if (at > start) {
             if (name.length < length) {
@@ -179,6 +191,28 @@ public final class CellReader {
             in.skip(at - start);
         }
         return matched;
+    }
+
+    /** A cell that shares so much with one before a target, and adds one byte, is before the target too if that byte is below this. */
+    private static int lastByteBound(int common, int matched, byte[] target) {
+        return common > matched ? ANY_BYTE : common == matched ? target[common] & 0xFF : 0;
+    }
+
+    /**
+     * Where the row of cells ends that follow one with a suffix of one byte, have the same three lengths, and have last bytes below a bound.
+     * Each such cell begins with four bytes, which are read as one number.
+     */
+    private static int endOfNeighbours(byte[] bytes, int first, int stride, int limit, int bound) {
+        int lengths = (int) HEADERS.get(bytes, first) & LENGTHS;
+        int next = first + stride;
+        while (next + stride <= limit) {
+            int header = (int) HEADERS.get(bytes, next);
+            if ((header & LENGTHS) != lengths || (header >>> 16 & 0xFF) >= bound) {
+                break;
+            }
+            next += stride;
+        }
+        return next;
     }
 
     /**
@@ -235,6 +269,9 @@ public final class CellReader {
         byte suffix = bytes[first + 1];
         byte size = bytes[first + 2 + suffix];
         int stride = 2 + suffix + size;
+        if (suffix == 1) {
+            return endOfNeighbours(bytes, first, stride, limit, ANY_BYTE) - stride;
+        }
         int next = first + stride;
         while (next + stride <= limit
                 && bytes[next] == common

@@ -56,6 +56,11 @@ public record TableCut(@Field(1) List<Table> tables) {
         return Optional.empty();
     }
 
+    /** Whether it has a topic of this name. */
+    public boolean names(String topic) {
+        return find(topic, TopicId.UNKNOWN).isPresent();
+    }
+
     /** Whether it has every change that another has. */
     public boolean includes(TableCut other) {
         for (Table its : other.tables) {
@@ -101,7 +106,7 @@ public record TableCut(@Field(1) List<Table> tables) {
                     .orElse(own));
         }
         for (Table its : other.tables) {
-            if (find(its.topic, TopicId.UNKNOWN).isEmpty()) {
+            if (!names(its.topic)) {
                 merged.add(its);
             }
         }

@@ -45,7 +45,7 @@ public final class Compatibility {
                 (now, then) -> unreadableRecords(now, then).map(records -> "cannot read its " + records));
     }
 
-    /** The states in which running code holds records back, and which newer code has given up. */
+    /** The states of running code that newer code has given up, and which may have partial aggregates: a window's, or one with its stage's name. */
     public static List<String> abandonedWindows(JobSchema running, JobSchema newer) {
         if (newer.abandoned().isEmpty()) {
             return List.of();
@@ -53,7 +53,8 @@ public final class Compatibility {
         return running.stages().stream()
                 .flatMap(stage -> stage.states().stream()
                         .map(StateSchema::name)
-                        .filter(state -> !newer.declares(stage.name(), state) && HeldRecords.waitIn(state)))
+                        .filter(state -> !newer.declares(stage.name(), state)
+                                && (HeldRecords.waitIn(state) || state.equals(stage.name()))))
                 .toList();
     }
 

@@ -169,6 +169,7 @@ public final class GraphDiff {
         GraphDiff diff =
                 new GraphDiff(new JobSchema(withDropped, List.of(), true), List.of(), Lineage.UNKNOWN, job, Map.of());
         return diff.firstOf(diff::missingRows)
+                .or(() -> diff.firstOf(diff::otherTables))
                 .or(
                         () -> diff.firstOf(stage ->
                                         diff.isKept(stage.name()) ? diff.gainedJoin(stage.name()) : Optional.empty())
@@ -219,6 +220,7 @@ public final class GraphDiff {
                 .obstacleToTakingOver(name, true)
                 .or(() -> isKept(name) ? obstacleInKept(name) : replacements.obstacleTo(name))
                 .or(() -> missingRows(stage))
+                .or(() -> otherTables(stage))
                 .or(() -> unlistedTimers(stage))
                 .or(() -> waitingRows(stage));
     }
@@ -295,6 +297,7 @@ public final class GraphDiff {
         Set<String> earlier = isKept(join.name()) ? Wiring.upstreamOf(join.name(), before) : Set.of();
         return job.sendersTo(join).stream()
                 .filter(sender -> join.takesOnlyRowsFrom(sender)
+                        || join.tableState().isPresent()
                         || (join.tableLookup() != null
                                 && join.tableLookup().sides().table().contains(sender.name())))
                 .flatMap(sender -> Wiring.withUpstream(List.of(sender.name()), after).stream())
@@ -311,6 +314,28 @@ public final class GraphDiff {
                                                                 : "Read that topic a second time for this join, under another name that you give with named(...)"))
                         .stream())
                 .findFirst();
+    }
+
+    /** A kept stage that joins or ranks tables must have had that operator, and must keep all that has given it rows. */
+    private Optional<String> otherTables(Stage<?, ?> stage) {
+        String name = stage.name();
+        if (stage.tableState().isEmpty() || !isKept(name)) {
+            return Optional.empty();
+        }
+        String advice =
+                "Give the operator a new name, and read its tables again under other names that you give with named(...)";
+        if (!before.declares(name, stage.tableState().get())) {
+            return Optional.of(
+                    "would gain an operator whose tables lack all the rows that it has been sent so far. " + advice);
+        }
+        List<String> continued = Wiring.upstreamOf(name, after).stream()
+                .flatMap(feeder -> replacements.formerSelfOf(feeder).stream())
+                .toList();
+        return Wiring.upstreamOf(name, before).stream()
+                .filter(feeder -> !continued.contains(feeder))
+                .findFirst()
+                .map(feeder ->
+                        "would keep the rows from stage %s, which no longer feeds it. %s".formatted(feeder, advice));
     }
 
     /** The rows are the join's state, and nothing would ever change or delete those of a source that is gone. */

@@ -64,6 +64,11 @@ final class CellMerge {
         return cell;
     }
 
+    /** Whether {@link #next} last gave a cell. */
+    boolean hasCell() {
+        return leader != null;
+    }
+
     /** That of the source whose cell it gave last. */
     int age() {
         return Objects.requireNonNull(leader).age;

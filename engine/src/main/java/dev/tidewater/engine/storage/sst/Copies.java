@@ -109,6 +109,21 @@ final class Copies {
         }
     }
 
+    /** As {@link #readLocal}, but empty too if it would have to wait for the disk. It leaves any damage for that to find. */
+    <T> Optional<T> readIfCached(SstView layer, Extent extent, Function<byte[], T> decoder) {
+        byte[] bytes =
+                isLocal(layer) ? disk.readIfCached(layer.run().name(), extent.position(), extent.length()) : null;
+        try {
+            return Optional.ofNullable(bytes).map(decoder);
+        } catch (MalformedException e) {
+            return Optional.empty();
+        }
+    }
+
+    void announce(SstFile run, Extent extent) {
+        disk.willRead(run.name(), extent.position(), extent.length());
+    }
+
     <T> T readStored(SstFile run, Extent extent, Function<byte[], T> decoder) throws IOException {
         storeReads.incrementAndGet();
         try {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that remembers checksums of what is written to new runs. Between writing and uploading, the disk has the only
@@ -53,6 +54,16 @@ public final class DraftDisk implements Disk {
     @Override
     public byte[] read(String name, long position, int length) throws IOException {
         return disk.read(name, position, length);
+    }
+
+    @Override
+    public void willRead(String name, long position, int length) {
+        disk.willRead(name, position, length);
+    }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        return disk.readIfCached(name, position, length);
     }
 
     @Override

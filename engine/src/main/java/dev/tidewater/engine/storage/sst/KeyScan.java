@@ -69,23 +69,42 @@ final class KeyScan extends CellSource {
         return false;
     }
 
+    /** In place of a seek: false if the layer surely holds nothing of the key. It reads no data block. */
+    boolean passesFilters() throws IOException {
+        return findBlocks() != null || mayHoldKey;
+    }
+
+    /** In place of a seek: tells the disk what that would read first. */
+    void announce() throws IOException {
+        BlockIndex directory = findBlocks();
+        if (directory != null) {
+            reader.announce(directory, blocksLeft, readBytes);
+        }
+    }
+
     private boolean nextBlock() throws IOException {
-        while (fetched.isEmpty()) {
-            if (blocks != null && !blocksLeft.isEmpty()) {
-                fetched.addAll(reader.blocks(blocks, blocksLeft, readBytes));
-                blocksLeft = blocksLeft.skip(fetched.size());
-                // Needing more means deletions or overwritten cells, and there may be many.
-                readBytes = Math.min(readBytes * 4, MAX_READ_BYTES);
-            } else if (!segmentsLeft.isEmpty()) {
-                enter(reader.index(root, segmentsLeft.from()));
-                segmentsLeft = segmentsLeft.skip(1);
-            } else {
+        if (fetched.isEmpty()) {
+            BlockIndex directory = findBlocks();
+            if (directory == null) {
                 return false;
             }
+            fetched.addAll(reader.blocks(directory, blocksLeft, readBytes));
+            blocksLeft = blocksLeft.skip(fetched.size());
+            // Needing more means deletions or overwritten cells, and there may be many.
+            readBytes = Math.min(readBytes * 4, MAX_READ_BYTES);
         }
         Block block = fetched.remove();
         group.reset(block.bytes(), block.offset(), block.length());
         return true;
+    }
+
+    /** Goes on to a segment that has blocks left to read, if there is one, and returns its directory. */
+    private @Nullable BlockIndex findBlocks() throws IOException {
+        while (blocksLeft.isEmpty() && !segmentsLeft.isEmpty()) {
+            enter(reader.index(root, segmentsLeft.from()));
+            segmentsLeft = segmentsLeft.skip(1);
+        }
+        return blocksLeft.isEmpty() ? null : blocks;
     }
 
     private void enter(Index index) {

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.storage.sst;
 
+import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.LongNames;
 import dev.tidewater.engine.storage.cell.Page;
@@ -97,17 +98,16 @@ final class LayeredRead {
     /** Most runs say in their root that they have none, and then nothing is read. */
     static RangeDeletions deletionsOf(List<SstReader> layers, byte[] key) throws IOException {
         RangeDeletions deletions = new RangeDeletions();
-        Lookup lookup = null;
+        int hash = Keys.hash(key);
         for (int age = 0; age < layers.size(); age++) {
             SstReader layer = layers.get(age);
             if (layer.layer().run().family() != ColumnFamily.ENTRIES) {
                 continue;
             }
-            if (lookup == null) {
-                lookup = Lookup.of(new PageQuery(key, RangeDeletions.START, RangeDeletions.END, 1));
-            }
-            if (layer.layer().slice().contains(lookup.key().hash())
+
+            if (layer.layer().slice().contains(hash)
                     && CellNames.compare(layer.root().names().ceiling(RangeDeletions.START), RangeDeletions.END) < 0) {
+                Lookup lookup = Lookup.of(new PageQuery(key, RangeDeletions.START, RangeDeletions.END, 1));
                 KeyScan scan = new KeyScan(layer, age, lookup);
                 for (boolean more = scan.seek(); more && RangeDeletions.isOne(scan.cell); more = scan.nextCell()) {
                     deletions.add(scan.cell, age);

@@ -24,6 +24,9 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
 
     private static final int SHORT_PAGE_BYTES = 512;
 
+    /** Each block of a layer that is so much thinner than another is read that much more often, and stays in the page cache. */
+    private static final int THIN_LAYER_RATIO = 32;
+
     static Lookup of(PageQuery query) {
         byte[] from = query.from();
         if (CellNames.compare(from, query.until()) >= 0) {
@@ -56,6 +59,32 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
     void prefetch(SstReader reader) throws IOException {
         if (reader.root().names().mayHold(query.from(), horizon()) && !query.backward()) {
             new KeyScan(reader, 0, this).seek();
+        }
+    }
+
+    /** The layers of entries that its names do not rule out, newest first. Of values, the newest run that has one answers alone. */
+    List<SstReader> layersToMerge(List<SstReader> newestFirst) throws IOException {
+        List<SstReader> found = new ArrayList<>();
+        byte[] horizon = horizon();
+        for (SstReader reader : newestFirst) {
+            if (reader.layer().run().family() == ColumnFamily.ENTRIES
+                    && reader.root().names().mayHold(query.from(), horizon)) {
+                found.add(reader);
+            }
+        }
+        return found;
+    }
+
+    /** Tells the disk of the first blocks that it will need, and that are unlikely to be in memory. It reads only roots and indexes. */
+    void announce(List<SstReader> newestFirst) throws IOException {
+        double mostBytesPerHash = 0;
+        for (SstReader reader : layersToMerge(newestFirst).reversed()) {
+            SstFile run = reader.layer().run();
+            double bytesPerHash = (double) run.size() / run.slice().width();
+            mostBytesPerHash = Math.max(mostBytesPerHash, bytesPerHash);
+            if (reader.isLocal() && bytesPerHash * THIN_LAYER_RATIO > mostBytesPerHash) {
+                new KeyScan(reader, 0, this).announce();
+            }
         }
     }
 
@@ -96,15 +125,24 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
             return List.of(Page.NOTHING);
         }
         List<Page> row = rowOf(merge, scans, reach, pageBytes);
-        boolean cutShort = Arrays.equals(row.getLast().until(), reach) && CellNames.compare(reach, query.until()) < 0;
-        return cutShort ? readFrom(newestFirst, pageBytes, query.until()) : row;
+        if (!Arrays.equals(row.getLast().until(), reach)) {
+            return row;
+        }
+        if (CellNames.compare(reach, query.until()) < 0) {
+            return readFrom(newestFirst, pageBytes, query.until());
+        }
+        // One late write of any key begins a run just ahead of where all keys walk, and must not cost them their
+        // read-ahead.
+        boolean lacksReadAhead = merge.hasCell()
+                && CellNames.compare(reach, limit) < 0
+                && query.wants(false, row.getLast().cells().length);
+        return lacksReadAhead ? readFrom(newestFirst, pageBytes, limit) : row;
     }
 
     /** Worth asking, since a key that is known to be new has no more misses. */
     private boolean noneHoldsKey(List<SstReader> readers) throws IOException {
         for (SstReader reader : readers) {
-            KeyScan scan = new KeyScan(reader, 0, this);
-            if (scan.seek() || scan.mayHoldKey()) {
+            if (new KeyScan(reader, 0, this).passesFilters()) {
                 return false;
             }
         }
@@ -142,6 +180,8 @@ record Lookup(PageQuery query, Key key, long keyMark, long stateMark, byte[] lim
                 cells.add(cell);
                 if (beforeUntil) {
                     merge.addFollowing(cells, CellNames.earlier(query.until(), end), query.wantedBytes());
+                } else {
+                    merge.addFollowing(cells, end, query.aheadBytes());
                 }
             } else {
                 break;

@@ -47,6 +47,9 @@ public final class SstFiles {
     /** A long answer is cut here, so that the loop can take most of its pages as they are. */
     private static final int SCAN_PAGE_BYTES = 4096;
 
+    /** To read more costs the loop as much as to park the call, and is in vain if the last of them is not in memory. */
+    private static final int MAX_LAYERS_AT_ONCE = 3;
+
     private static final int MILESTONES = 32;
 
     private final Disk disk;
@@ -54,7 +57,7 @@ public final class SstFiles {
     private final Copies copies;
     private final BlockCache cache;
     private final BlockCache entryFilters;
-    private volatile boolean filtersEntries;
+    private volatile boolean filtersEntries = true;
 
     /** The cache holds roots, indexes, and data blocks that came from the store. Filters of entries may take as much again, and lend it what they leave. */
     public SstFiles(Disk disk, ObjectStore store, int blockBytes, long cacheBytes) {
@@ -65,8 +68,8 @@ public final class SstFiles {
         this.cache = new BlockCache(cacheBytes, entryFilters::freeBytes);
     }
 
-    /** Says whether the runs that it begins from now on have {@linkplain EntryFilter filters of entries}. */
-    public void filterEntries(boolean filters) {
+    /** Says whether the runs that it begins from now on have {@linkplain EntryFilter filters of entries}. Those of older builds do not. */
+    void filterEntries(boolean filters) {
         filtersEntries = filters;
     }
 
@@ -152,12 +155,43 @@ public final class SstFiles {
         return loadFrom(readersOf(layersOf(query, newestFirst), false), query, Optional.of(tasks));
     }
 
+    /** As {@link #load}, but it gives no pages unless the answer is short and the page cache has its blocks. The loop may call it. */
+    public List<Page> loadAtOnce(List<SstView> newestFirst, PageQuery query) {
+        SstReader.Allowance allowance = new SstReader.Allowance();
+        List<SstReader> readers = new ArrayList<>();
+        for (SstView layer : layersOf(query, newestFirst)) {
+            readers.add(new SstReader(layer, copies, cache, entryFilters, true, allowance));
+        }
+        try {
+            boolean isDeep = readers.size() > MAX_LAYERS_AT_ONCE
+                    && Lookup.of(query).layersToMerge(readers).size() > MAX_LAYERS_AT_ONCE;
+            return isDeep ? List.of() : readFrom(readers, query, SCAN_PAGE_BYTES);
+        } catch (SstReader.NotCached | IOException e) {
+            return List.of();
+        }
+    }
+
     /** Loads that one thread makes in a row. Those of neighbouring keys share their reads. */
     public final class LoadBatch {
         private final IdentityHashMap<SstView, SstReader> readers = new IdentityHashMap<>();
 
+        /** Has the disk start on a load that is to come, so that one thread can keep many reads in flight. */
+        public void announce(List<SstView> newestFirst, PageQuery query) {
+            try {
+                if (!query.backward()) {
+                    Lookup.of(query).announce(readersFor(newestFirst, query));
+                }
+            } catch (IOException | MalformedException | SstReader.NotCached _) {
+                // The load meets the failure again, and reports it.
+            }
+        }
+
         /** As {@link SstFiles#load}, from what is nearby. */
         public List<Page> load(List<SstView> newestFirst, PageQuery query) throws IOException {
+            return loadFrom(readersFor(newestFirst, query), query, Optional.empty());
+        }
+
+        private List<SstReader> readersFor(List<SstView> newestFirst, PageQuery query) {
             List<SstReader> used = new ArrayList<>();
             for (SstView layer : layersOf(query, newestFirst)) {
                 SstReader reader = readers.get(layer);
@@ -167,7 +201,7 @@ public final class SstFiles {
                 }
                 used.add(reader);
             }
-            return loadFrom(used, query, Optional.empty());
+            return used;
         }
     }
 
@@ -279,7 +313,8 @@ public final class SstFiles {
                 cut(segments.position(needed.from()), segments.position(needed.until()), chunkBytes), milestones);
     }
 
-    static List<Extent> cut(long start, long end, int chunkBytes) {
+    /** At multiples of the chunk size. */
+    public static List<Extent> cut(long start, long end, int chunkBytes) {
         List<Extent> pieces = new ArrayList<>();
         long position = start;
         while (position < end) {
@@ -380,6 +415,6 @@ public final class SstFiles {
     }
 
     private SstReader readerOf(SstView layer, boolean nearby) {
-        return new SstReader(layer, copies, cache, entryFilters, nearby && !copies.isLocal(layer));
+        return new SstReader(layer, copies, cache, entryFilters, nearby && !copies.isLocal(layer), null);
     }
 }

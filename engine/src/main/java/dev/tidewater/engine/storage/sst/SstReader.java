@@ -16,7 +16,18 @@ import org.jspecify.annotations.Nullable;
  * It remembers the last of each, since neighbouring keys lie in the same blocks. It is for one thread at a time.
  */
 final class SstReader {
-    /** Ends a lookup that would have to wait for the store. */
+    /** How much a lookup on the loop may still read, in all its layers together. */
+    static final class Allowance {
+        /** A tenth of a millisecond's work, or two. */
+        private int bytesLeft = 128 << 10;
+
+        private boolean take(int bytes) {
+            bytesLeft -= Math.min(bytes, bytesLeft + 1);
+            return bytesLeft >= 0;
+        }
+    }
+
+    /** Ends a lookup that would have to wait for the store, or on the loop for the disk. */
     static final class NotCached extends RuntimeException {
         NotCached() {
             super(null, null, false, false);
@@ -31,19 +42,30 @@ final class SstReader {
     private final BlockCache cache;
     private final BlockCache entryFilters;
     private final boolean cachedOnly;
+    private final @Nullable Allowance onLoop;
     private @Nullable Root knownRoot;
     private @Nullable Index lastIndex;
     private int lastSegment;
     private Extent lastExtent = new Extent(-1, 0);
     private List<Block> lastBlocks = List.of();
 
-    /** @param cachedOnly whether to throw {@link NotCached} rather than read the store */
-    SstReader(SstView layer, Copies copies, BlockCache cache, BlockCache entryFilters, boolean cachedOnly) {
+    /**
+     * @param cachedOnly whether to throw {@link NotCached} rather than read the store
+     * @param onLoop unless it is null, the same goes for any read that could wait, or that this does not allow
+     */
+    SstReader(
+            SstView layer,
+            Copies copies,
+            BlockCache cache,
+            BlockCache entryFilters,
+            boolean cachedOnly,
+            @Nullable Allowance onLoop) {
         this.entryFilters = entryFilters;
         this.layer = layer;
         this.copies = copies;
         this.cache = cache;
-        this.cachedOnly = cachedOnly;
+        this.cachedOnly = cachedOnly || onLoop != null;
+        this.onLoop = onLoop;
     }
 
     SstView layer() {
@@ -69,11 +91,14 @@ final class SstReader {
         SstFile run = layer.run();
         Extent extent = SstFiles.rootOf(run);
         Place<Root> place = placeOf(extent.position(), Root.class);
-        return cached(place, () -> {
-            Root root = read(extent, this::decodeRoot);
-            cache.put(place, root, root.memoryBytes());
-            return root;
-        });
+        Optional<Root> known = cache.peek(place);
+        return known.isPresent()
+                ? known.get()
+                : load(place, () -> {
+                    Root root = read(extent, this::decodeRoot);
+                    cache.put(place, root, root.memoryBytes());
+                    return root;
+                });
     }
 
     /** A root that comes from the store brings the indexes along, if it can. */
@@ -93,7 +118,9 @@ final class SstReader {
 
     private Index findIndex(Root root, int segment) throws IOException {
         long position = root.indexOf(segment).position();
-        return cached(placeOf(position, Index.class), () -> keep(uncachedIndex(root, segment), position));
+        Place<Index> place = placeOf(position, Index.class);
+        Optional<Index> known = cache.peek(place);
+        return known.isPresent() ? known.get() : load(place, () -> keep(uncachedIndex(root, segment), position));
     }
 
     /** A filter of entries is several times the size of the rest. It is never read for its own sake, and never pushes an index out. */
@@ -130,13 +157,19 @@ final class SstReader {
         return lastBlocks;
     }
 
+    /** For what {@link #blocks} will soon be asked, of a layer that is on the disk. */
+    void announce(BlockIndex directory, Parts parts, int wantedBytes) {
+        copies.announce(layer.run(), extentOf(directory, limit(directory, parts, wantedBytes)));
+    }
+
     private List<Block> findBlocks(BlockIndex directory, Parts batch, Extent extent) throws IOException {
-        Optional<List<Block>> local = copies.readLocal(layer, extent, bytes -> split(bytes, directory, batch));
+        Optional<List<Block>> local = readLocal(extent, bytes -> split(bytes, directory, batch));
         if (local.isPresent()) {
             return local.get();
         }
-        return cached(placeOf(extent.position(), Batch.class), () -> fetch(directory, batch))
-                .blocks();
+        Place<Batch> place = placeOf(extent.position(), Batch.class);
+        Optional<Batch> known = cache.peek(place);
+        return (known.isPresent() ? known.get() : load(place, () -> fetch(directory, batch))).blocks();
     }
 
     List<Block> uncachedBlocks(BlockIndex directory, Parts parts, int wantedBytes) throws IOException {
@@ -144,18 +177,25 @@ final class SstReader {
         return copies.read(layer, extentOf(directory, batch), bytes -> split(bytes, directory, batch));
     }
 
-    private <T> T cached(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
-        if (!cachedOnly) {
-            return cache.get(place, loader);
-        }
-        Optional<T> known = cache.peek(place);
-        return known.isPresent() ? known.get() : loader.load();
+    /** For what the cache lacks. Callers look there first, since to make a loader costs more than the look does. */
+    private <T> T load(Place<T> place, BlockCache.Loader<T> loader) throws IOException {
+        return cachedOnly ? loader.load() : cache.get(place, loader);
     }
 
     private <T> T read(Extent extent, Function<byte[], T> decoder) throws IOException {
         return cachedOnly
-                ? copies.readLocal(layer, extent, decoder).orElseThrow(NotCached::new)
+                ? readLocal(extent, decoder).orElseThrow(NotCached::new)
                 : copies.read(layer, extent, decoder);
+    }
+
+    private <T> Optional<T> readLocal(Extent extent, Function<byte[], T> decoder) {
+        if (onLoop == null) {
+            return copies.readLocal(layer, extent, decoder);
+        }
+        if (!onLoop.take(extent.length())) {
+            throw new NotCached();
+        }
+        return copies.readIfCached(layer, extent, decoder);
     }
 
     private Batch fetch(BlockIndex directory, Parts batch) throws IOException {

@@ -54,14 +54,19 @@ final class KeyFloors<T> {
         return highest;
     }
 
+    boolean hasLeads() {
+        return !leads.isEmpty();
+    }
+
     List<Lead<T>> leadsBeyond(T floor) {
         leads.removeIf(lead -> covers(ofOthers, lead.floor));
         return leads.stream().filter(lead -> !covers(floor, lead.floor)).toList();
     }
 
+    /** What a key's lead covers is not noted, since a checkpoint would give it to all keys. */
     void raise(int hash, T floor) {
         T own = byHash.getOrDefault(hash, ofOthers);
-        if (!covers(ofOthers, floor) && !covers(own, floor)) {
+        if (!covers(ofOthers, floor) && !covers(own, floor) && (leads.isEmpty() || !covers(of(hash), floor))) {
             highest = later.apply(highest, floor);
             byHash.putLast(hash, later.apply(own, floor));
             if (byHash.size() > MAX_KEYS) {

@@ -97,14 +97,19 @@ final class PartitionTurns implements ReadListener {
     /** The latest of all turns so far. At first it has no cut, so that the first record makes a step. */
     private Turn running = Turn.NONE;
 
+    /** While the last step has a cut from an earlier owner, a turn with no cut needs a step too. Timers would otherwise keep that cut. */
+    private boolean followsInheritedCut;
+
     private long foundUntil = Long.MIN_VALUE;
     private int foreignBatches;
 
-    /** The last window that was found and when, and whether the tables have been seen to reach it. */
+    /** The last window that was found and when. */
     private @Nullable RecordWindow window;
 
     private long windowNanos;
-    private boolean isWindowReady;
+
+    /** The same with every table that can be had. It is null until the tables have been seen to reach it. */
+    private @Nullable RecordWindow ready;
 
     PartitionTurns(
             InputQueue queue, RecordWindows windows, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
@@ -114,6 +119,7 @@ final class PartitionTurns implements ReadListener {
         this.cuts = cuts;
         this.steps = steps;
         this.areGiven = areGiven;
+        this.followsInheritedCut = !steps.last().cut().tables().isEmpty();
     }
 
     int partition() {
@@ -214,14 +220,14 @@ final class PartitionTurns implements ReadListener {
             case Read read -> meet(windows.find(partition, read.records, read.next));
             case Raise raise -> meet(cuts.windowOfPoll(raise.poll));
         };
-        if (window == null || !isWindowReady) {
+        if (ready == null) {
             return false;
         }
         switch (first) {
             case Read read -> {
-                if (isNew || !WindowCuts.isExact(window)) {
+                if (isNew || !WindowCuts.isExact(ready)) {
                     boolean isPassed = read.offset() < queue.position();
-                    take(read, cuts.turnOf(window, windowNanos, read.records, read.next, isPassed));
+                    take(read, cuts.turnOf(ready, windowNanos, read.records, read.next, isPassed));
                 }
                 foundUntil = read.offset() + 1;
                 if (++read.next == read.until) {
@@ -230,8 +236,9 @@ final class PartitionTurns implements ReadListener {
                 }
             }
             case Raise raise -> {
-                rise(raise, cuts.exactTurnOf(window));
+                rise(raise, cuts.exactTurnOf(ready));
                 window = null;
+                ready = null;
                 removeFirst();
             }
         }
@@ -242,13 +249,15 @@ final class PartitionTurns implements ReadListener {
     private boolean meet(@Nullable RecordWindow found) {
         if (!Objects.equals(found, window)) {
             // The window of a poll has the present time, and must not begin its wait afresh.
-            windowNanos = found != null && window != null && !isWindowReady ? windowNanos : cuts.nanos();
+            windowNanos = found != null && window != null && ready == null ? windowNanos : cuts.nanos();
             window = found;
-            isWindowReady = false;
+            ready = null;
         }
-        boolean wasReady = isWindowReady;
-        isWindowReady = wasReady || (found != null && cuts.isReadyFor(found, windowNanos));
-        return isWindowReady && !wasReady;
+        if (ready != null || found == null || !cuts.isReadyFor(found, windowNanos)) {
+            return false;
+        }
+        ready = cuts.withEveryTable(found, windowNanos);
+        return true;
     }
 
     private void take(Read read, Turn own) {
@@ -267,7 +276,8 @@ final class PartitionTurns implements ReadListener {
         // A timer must not go by a guess, so it sees the latest of a table whose end after a gap is unknown.
         Turn bounded = own.upTo().map(own::onlyTablesOf).orElse(own);
         Turn next = running.followedBy(bounded.dueAt(Math.max(own.dueMillis(), running.dueMillis())));
-        if (!next.seesTheSameAs(running)) {
+        if (followsInheritedCut || !next.seesTheSameAs(running)) {
+            followsInheritedCut = false;
             running = next;
             Watermark before = at.before();
             if (before != null) {

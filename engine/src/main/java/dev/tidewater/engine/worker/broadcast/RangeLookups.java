@@ -95,19 +95,16 @@ public final class RangeLookups {
         this.seen = new SeenCuts(tables, stamps, floors.apply(lastPast.seen()), lastPast);
         TrackFloors reached = floors.apply(lastPast.turns().map(BroadcastPast.Turns::reached));
         BroadcastPast inherited = lastPast;
+        WindowCuts cuts = new WindowCuts(shared, stage, stamps, inherited);
         this.turns = new RangeTurns(
                 shared,
                 stageNumber,
                 start,
                 progress,
                 reached,
+                new PolledTurns(shared, cuts, reached),
                 steps -> progress instanceof ConfirmedEnds ends
-                        ? new InputTurns(
-                                sources,
-                                ends,
-                                new WindowCuts(shared, stage, stamps, inherited),
-                                steps,
-                                shared::givesTurns)
+                        ? new InputTurns(sources, ends, cuts, steps, shared::givesTurns)
                         : new SentTurns(
                                 shared,
                                 stageNumber,

@@ -25,13 +25,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Turn}s of one range's calls, and what later stages are told of them. An event has the turn of its record. A timer in event
- * time has that of the step at which the watermark passed it, and a timer in processing time has no cut.
+ * time has that of the step at which the watermark passed it, and a timer in processing time one that its range has reached.
  */
 public final class RangeTurns {
     /** Each commit of the range has them, so it keeps fewer than its memory does. */
@@ -44,6 +46,7 @@ public final class RangeTurns {
     /** The turns of the calls that have taken effect. A range that reads one of the job's inputs needs only those that it has passed on, or that timers must follow. */
     private final TrackFloors reached;
 
+    private final PolledTurns polled;
     private final TurnSource source;
 
     /** The same, if the range reads an internal topic. */
@@ -58,7 +61,7 @@ public final class RangeTurns {
     /** No timer up to this was left when the last call was made. What is emitted for an earlier time is late, and needs no step. */
     private long passedWatermark = WatermarkRule.NONE;
 
-    /** The highest that a call with no cut has seen, if it has set a timer. One that was due at once has no cut either. */
+    /** The highest that a call with no cut, as in a backfill, has seen if it has set a timer. One that was due at once has no cut either. */
     private long watermarkWithNoCut = WatermarkRule.NONE;
 
     private long progressMillis = WatermarkRule.NONE;
@@ -73,11 +76,13 @@ public final class RangeTurns {
             Checkpoint start,
             @Nullable InputProgress progress,
             TrackFloors reached,
+            PolledTurns polled,
             Function<TurnSteps, TurnSource> newSource) {
         Optional<BroadcastPast.Turns> stored = start.broadcastPast().flatMap(BroadcastPast::turns);
         this.shared = shared;
         this.hasEventTime = shared.joins().hasEventTime(stage);
         this.reached = reached;
+        this.polled = polled;
         this.shownWatermark = start.watermark();
         stored.ifPresent(turns -> turns.steps().forEach(steps::add));
         shared.order()
@@ -112,6 +117,17 @@ public final class RangeTurns {
         }
     }
 
+    public PolledTurns polled() {
+        return polled;
+    }
+
+    /** Reaches the polls whose turns have come. The arguments are those of {@link #nextProgress}, and are asked for only if one waits. */
+    public void advancePolls(BooleanSupplier hasFiredAll, LongSupplier mark) {
+        polled.advance(() -> sent == null || sent.takesTurns()
+                ? nextProgress(hasFiredAll.getAsBoolean(), mark.getAsLong())
+                : Long.MAX_VALUE);
+    }
+
     public boolean admitsTimer() {
         return sent == null || sent.admitsTimer();
     }
@@ -144,9 +160,9 @@ public final class RangeTurns {
         return Optional.ofNullable(sent);
     }
 
-    /** Empty unless the range reads one of the job's inputs, and has event time. */
+    /** Empty unless the range reads one of the job's inputs. */
     public Optional<Arrivals> arrivals() {
-        return hasEventTime && source instanceof InputTurns input ? Optional.of(input) : Optional.empty();
+        return source instanceof InputTurns input ? Optional.of(input) : Optional.empty();
     }
 
     public boolean holdsRecords() {
@@ -216,8 +232,10 @@ public final class RangeTurns {
     Turn ofTimer(int hash, Timer timer) {
         long atMillis = SkippedTimer.originalOf(timer).atMillis();
         Turn floor = reached.of(hash, Track.ANY);
-        boolean followsCallWithNoCut = atMillis <= watermarkWithNoCut;
-        if (timer.domain() == Timer.Domain.PROCESSING_TIME || followsCallWithNoCut) {
+        if (timer.domain() == Timer.Domain.PROCESSING_TIME) {
+            return polled.ofTimer(floor);
+        }
+        if (atMillis <= watermarkWithNoCut) {
             return new Turn(floor.dueMillis(), TableCut.NONE);
         }
         Turn step = steps.turnFor(atMillis).or(steps::first).orElse(Turn.NONE);
@@ -262,16 +280,18 @@ public final class RangeTurns {
         if (setsTimer && turn.cut().tables().isEmpty()) {
             watermarkWithNoCut = Math.max(watermarkWithNoCut, watermark.atMost());
         }
-        if (sent != null) {
+        if (sent != null && sent.haveAllReached(turn)) {
             reached.raiseAll(turn);
-        } else if (hasSent
+        } else if (sent != null
+                || hasSent
+                || polled.areInUse()
                 || (setsTimer
                         && isAheadOfStep(turn, timerMillis <= watermark.atMost() ? timerMillis : times.ownMillis()))) {
             reached.raise(hash, track, turn);
         }
         passedWatermark = Math.max(passedWatermark, watermark.atLeast());
         if (hasSent && hasEventTime && turn.dueMillis() != Turn.NONE.dueMillis()) {
-            keepOnTime(firstSentMillis, sent == null ? turn : reached.highest(), met);
+            keepOnTime(firstSentMillis, sent == null ? turn : reached.highest().raisedTo(turn), met);
         }
     }
 

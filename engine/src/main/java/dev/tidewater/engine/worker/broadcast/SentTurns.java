@@ -175,6 +175,13 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
         return have;
     }
 
+    /** Whether all keys have come as far as a call's turn. They need not have if the range was merged from one that was ahead. */
+    boolean haveAllReached(Turn turn) {
+        return !reached.hasLeads()
+                || !turn.seesMoreThan(reached.ofAll())
+                || turn.dueMillis() <= Math.min(dueLimitMillis(), firstDueMillis.getAsLong());
+    }
+
     boolean holdsRecords() {
         return firstDueMillis.getAsLong() != Long.MAX_VALUE;
     }
@@ -242,12 +249,12 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
                 ("a broadcast table has changed, so it holds records until every sender has come as far, and waits for partition"
                                 + " %d of stage %s (p%d). See what that partition waits for; the records then go on by themselves")
                         .formatted(
-                                topology.locate(slowest).index(),
+                                topology.ids().indexOf(slowest),
                                 topology.inputs().get(topology.stageOf(slowest)).stage(),
                                 slowest)));
     }
 
-    private boolean takesTurns() {
+    boolean takesTurns() {
         return hasWholeKeyGroups && shared.joins().takesTurns(stage);
     }
 

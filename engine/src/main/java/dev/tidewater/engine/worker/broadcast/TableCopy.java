@@ -115,6 +115,10 @@ final class TableCopy<K, V> {
         return hasReached(cut) && !hasChangedSince(cut) ? OptionalLong.of(lastChangeNanos) : OptionalLong.empty();
     }
 
+    String topic() {
+        return table.topic();
+    }
+
     /** What a cut says of the topic that it shows. */
     Optional<TableCut.Table> partOf(TableCut cut) {
         return cut.find(table.topic(), shown().topic.id());

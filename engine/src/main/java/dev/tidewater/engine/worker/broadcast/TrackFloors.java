@@ -15,7 +15,7 @@ import java.util.function.Function;
  * The turn that each key of a range has come to, kept apart for each {@link Track}.
  *
  * <p>A range tells only its latest keys apart, and a checkpoint none. Every other key counts as having come as far as the furthest of its
- * track. That costs nothing while the calls of a track come in the order of their cuts. But a range whose input has grown catches up in one
+ * track. That costs nothing while the calls of a track come in the order of their cuts. But a range whose input has grown goes through a gap one
  * partition after the other, and a join releases its events key by key, so those have tracks of their own.
  */
 final class TrackFloors {
@@ -54,6 +54,16 @@ final class TrackFloors {
             }
         }
         return floor;
+    }
+
+    /** No key is behind this. */
+    Turn ofAll() {
+        return any.ofOthers();
+    }
+
+    /** Whether it was merged from a range that may still be ahead. */
+    boolean hasLeads() {
+        return any.hasLeads();
     }
 
     /** Of all keys and tracks, apart from the leads that it has inherited. */

@@ -6,8 +6,6 @@ import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.time.RecordWindow;
-import dev.tidewater.engine.time.SourceTime;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -15,16 +13,13 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a record's window into a {@link Turn}, for a range that reads one of the job's inputs.
+ * Makes a record's window into a {@link Turn}, for a range that reads one of the job's inputs. Any range may do that with a poll.
  *
- * <p>Outside a gap, that is the cut at the end of the window. In a gap, timestamps choose between the cuts at its two ends. A backfill, and
- * a table that cannot be read, get no cut, and so are left to the stage of the lookup.
+ * <p>Outside a gap, that is the cut at the end of the window. In a gap, timestamps choose between the cuts at its two ends. A backfill
+ * gets no cut, and so is left to the stage of the lookup. So is a table that the worker has failed to load. For any other, the range waits
+ * while it cannot be read. A call with no cut would not wait for its turn, and would take its key's backlog along to a later table.
  */
 final class WindowCuts {
-    /** A table that only a later stage reads holds this one up for no longer, once it has been loaded. */
-    private static final long PATIENCE_NANOS =
-            Duration.ofMillis(SourceTime.PROMPT_MILLIS).toNanos();
-
     private final RangeLookups.Shared shared;
     private final StampRule stamps;
     private final List<TableCopy<?, ?>> own;
@@ -58,16 +53,31 @@ final class WindowCuts {
      */
     boolean isReadyFor(RecordWindow window, long knownNanos) {
         boolean isReady = haveOwnTablesReached(window.cut(), knownNanos);
-        if (!isExact(window)) {
+        if (!isExact(window) || !namesEveryTable(window.cut())) {
             for (TableCopy<?, ?> copy : all) {
-                boolean isGivenUp = copy.isShown() ? nanos() - knownNanos > PATIENCE_NANOS : !copy.isLoading();
+                boolean isGivenUp = !copy.isShown() && !copy.isLoading();
                 isReady &= copy.covers(window.cut(), knownNanos) || isGivenUp;
             }
         }
-        return isReady && (isExact(window) || stamps.isReady());
+        return isReady && (isExact(withEveryTable(window, knownNanos)) || stamps.isReady());
     }
 
-    /** For a watermark that the clock has raised, with no record. */
+    /** For a window that it is ready for. A table that did not answer then has done so by now, and the worker's copy ends its gap. */
+    RecordWindow withEveryTable(RecordWindow window, long knownNanos) {
+        RecordWindow whole = window;
+        for (TableCopy<?, ?> copy : all) {
+            if (!window.cut().names(copy.topic()) && copy.isShown() && copy.covers(knownNanos)) {
+                whole = whole.endingBy(copy.latestCut());
+            }
+        }
+        return whole;
+    }
+
+    boolean namesEveryTable(TableCut cut) {
+        return all.stream().allMatch(copy -> cut.names(copy.topic()));
+    }
+
+    /** For what the clock brings about with no record: an idle watermark, or a timer. */
     long askForCut() {
         return shared.order().cuts().askSoon();
     }

@@ -1,13 +1,21 @@
 package dev.tidewater.engine.worker.cache;
 
+import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.worker.state.PageSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /** One range's part of the {@link CacheBudget}: the memory that it uses, where its misses go, and those of its keys that are open and may be flattened. */
 final class CacheShare {
+    /** See {@link RangeCache#loadAtOnce}. */
+    interface Loader {
+        @Nullable
+        LoadedPages loadAtOnce(CachedKey key, PageQuery query, boolean mustCache);
+    }
+
     /** For a key that is in no cache. */
-    static final CacheShare NONE = new CacheShare(new CacheBudget(1), (_, _, _, _) -> {});
+    static final CacheShare NONE = new CacheShare(new CacheBudget(1), (_, _, _, _) -> {}, (_, _, _) -> null);
 
     static {
         NONE.close();
@@ -15,11 +23,13 @@ final class CacheShare {
 
     final CacheBudget memory;
     final PageSource source;
+    final Loader loader;
     final Deque<CachedKey> openKeys = new ArrayDeque<>();
     private long usedBytes;
     private boolean closed;
 
-    CacheShare(CacheBudget memory, PageSource source) {
+    CacheShare(CacheBudget memory, PageSource source, Loader loader) {
+        this.loader = loader;
         this.source = source;
         this.memory = memory;
     }

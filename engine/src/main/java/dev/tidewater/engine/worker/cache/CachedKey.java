@@ -17,6 +17,11 @@ public final class CachedKey implements KeyHandle {
     /** The object, the headers of its arrays, and its slots in the table. */
     private static final int OVERHEAD_BYTES = 128;
 
+    /** See {@link #largeFlatteningsLeft}. */
+    private static final int LARGE_FLAT_RATIO = 3;
+
+    private static final int MAX_LARGE_FLATTENINGS = 16;
+
     final byte[] key;
     final int hash;
     private final CacheShare share;
@@ -34,6 +39,9 @@ public final class CachedKey implements KeyHandle {
     @Nullable
     List<PageLoad> loads;
 
+    /** No write to it after this commit has left memory. So its loads need nothing later, and at 0 an earlier owner can answer them. */
+    long evictedThrough;
+
     private boolean retained;
 
     /** Once it has left its table, the key's next handle is another object, and nobody would find a write to this one. */
@@ -44,6 +52,12 @@ public final class CachedKey implements KeyHandle {
 
     /** How often the clock has passed it since it last found a page in use. */
     short idleRounds;
+
+    /**
+     * While this lasts, it is flattened beyond the usual limits too. Each event that finds all it needs in the flat key earns one back. So a key
+     * to which one burst has added dozens of pages costs the collector nothing, and one that keeps using them all soon stays open.
+     */
+    private byte largeFlatteningsLeft = MAX_LARGE_FLATTENINGS;
 
     /** Only while it is retained. */
     BulkLoads.@Nullable OfKey bulk;
@@ -83,6 +97,11 @@ public final class CachedKey implements KeyHandle {
     @Override
     public boolean isCold() {
         return pageCount() == 0 && held == null;
+    }
+
+    @Override
+    public boolean isLoading() {
+        return loads != null;
     }
 
     @Override
@@ -150,6 +169,11 @@ public final class CachedKey implements KeyHandle {
         return pageCount() > 0 && share.source.isSurelyAbsent(key, name);
     }
 
+    @Nullable
+    LoadedPages loadAtOnce(PageQuery query, boolean mustCache) {
+        return share.loader.loadAtOnce(this, query, mustCache);
+    }
+
     int pageCount() {
         if (pages != null) {
             return pages.pageCount();
@@ -205,6 +229,13 @@ public final class CachedKey implements KeyHandle {
             flat = null;
         }
         share.account(lengthOf(flat) - bytesBefore);
+    }
+
+    /** Hears that a call has taken effect. */
+    void onApplied() {
+        if (largeFlatteningsLeft < MAX_LARGE_FLATTENINGS && pages == null) {
+            largeFlatteningsLeft++;
+        }
     }
 
     /** Gives a key that has no pages those of a flat one in an earlier epoch, and returns how many bytes that adds to memory. */
@@ -269,8 +300,11 @@ public final class CachedKey implements KeyHandle {
     private boolean writeFlat(RecentCells open) {
         open.locateAll(share.memory.editor.reader);
         int size = FlatPages.sizeOf(open);
-        if (size > FlatPages.MAX_BYTES) {
+        if (size > FlatPages.MAX_BYTES * flatRatio()) {
             return false;
+        }
+        if (size > FlatPages.MAX_BYTES || open.pageCount() > FlatPages.MAX_PAGES) {
+            largeFlatteningsLeft--;
         }
         if (flat == null || flat.length < size || flat.length > size + size / 3) {
             // The slack lets a key grow by some cells before it needs another array.
@@ -280,8 +314,12 @@ public final class CachedKey implements KeyHandle {
         return true;
     }
 
-    private static boolean isFew(SortedPages pages) {
-        return pages.pageCount() <= FlatPages.MAX_PAGES && !pages.hasManyPages();
+    private boolean isFew(SortedPages pages) {
+        return pages.pageCount() <= FlatPages.MAX_PAGES * flatRatio() && !pages.hasManyPages();
+    }
+
+    private int flatRatio() {
+        return largeFlatteningsLeft > 0 ? LARGE_FLAT_RATIO : 1;
     }
 
     private static int lengthOf(byte @Nullable [] array) {

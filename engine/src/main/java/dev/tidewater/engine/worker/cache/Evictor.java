@@ -232,6 +232,7 @@ final class Evictor {
         key.dropBulk();
         // Set even if the page must stay for now. Later loads then go to our own runs, and do not hold it back in turn.
         evictedWrites.set(key.hash % EVICTED_WRITE_BITS);
+        key.evictedThrough = Math.max(key.evictedThrough, page.writtenIn);
         return key.loads == null || page.writtenIn <= key.loads.getFirst().holdsThrough;
     }
 }

@@ -17,6 +17,9 @@ final class PageLoad {
     final List<Consumer<Loaded>> waiters = new ArrayList<>(1);
     boolean mustCache;
 
+    /** See {@link PageSource#loadBrief}. */
+    boolean wantsBrief;
+
     PageLoad(PageQuery query, long holdsThrough) {
         this.query = query;
         this.holdsThrough = holdsThrough;

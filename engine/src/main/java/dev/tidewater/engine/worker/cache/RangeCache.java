@@ -34,6 +34,9 @@ public final class RangeCache implements StateBackend {
 
     private static final int MAX_LOADS = 512;
 
+    /** A brief is small and needs no disk, so several count as one load. */
+    private static final int BRIEFS_PER_LOAD = 4;
+
     /** Looking at a slot counts as copying this much, so that an export of nothing also ends in time. */
     private static final int VISIT_BYTES = 16;
 
@@ -56,11 +59,12 @@ public final class RangeCache implements StateBackend {
     private long usualLoadBytes;
     private long loadedBytes;
     private int loadsInFlight;
+    private int briefsInFlight;
 
     public RangeCache(CacheBudget memory, PageSource source) {
         this.memory = memory;
         this.bulkLoads = new BulkLoads(memory);
-        this.share = new CacheShare(memory, source);
+        this.share = new CacheShare(memory, source, this::loadAtOnce);
         this.table = new KeyTable(share);
         this.evictor = new Evictor(table, share);
         this.prefetches = new Prefetches(this, source::isAtHand, source::takePrefetchTurn);
@@ -79,7 +83,7 @@ public final class RangeCache implements StateBackend {
     }
 
     private CachedKey takeFromShard(int slot, byte[] bytes, int hash) {
-        CachedKey key = new CachedKey(bytes, hash, share);
+        CachedKey key = newKey(bytes, hash);
         List<Page> pages = table.pagesAt(slot);
         table.replaceAt(slot, key);
         account(key.footprint());
@@ -93,6 +97,13 @@ public final class RangeCache implements StateBackend {
     }
 
     @Override
+    public boolean lacks(int hash, byte[] bytes, int offset, int length) {
+        int slot = table.slotOf(hash, bytes, offset, length);
+        CachedKey key = slot == KeyTable.NONE ? null : table.at(slot);
+        return slot == KeyTable.NONE || (key != null && key.isCold());
+    }
+
+    @Override
     public void apply(KeyHandle handle, WriteSet writes, long commit) {
         CachedKey key = own(handle);
         if (commit < lastCommit || writes.unencoded() != null) {
@@ -101,6 +112,7 @@ public final class RangeCache implements StateBackend {
         }
         lastCommit = commit;
         account(memory.editor.apply(key, writes, commit));
+        key.onApplied();
     }
 
     /** A query joins one in flight that starts at the same name. It also joins a key's first, which often brings all of it. */
@@ -111,31 +123,64 @@ public final class RangeCache implements StateBackend {
     }
 
     @Override
-    public void loadTogether(KeyHandle handle, List<PageQuery> queries, Runnable then) {
+    public void loadKey(KeyHandle handle, List<PageQuery> likely, Runnable then) {
         CachedKey key = own(handle);
+        if (key.loads == null && share.source.mayHaveBrief(key.hash)) {
+            PageQuery first = likely.getFirst().withKey(key.key);
+            PageLoad load = new PageLoad(first, key.evictedThrough);
+            load.wantsBrief = true;
+            start(key, load, readAhead.extend(key.hash, first));
+        }
+        if (key.loads == null || !key.loads.getFirst().wantsBrief) {
+            loadTogether(key, likely, then);
+            return;
+        }
+        key.loads.getFirst().waiters.add(_ -> {
+            if (key.isCold()) {
+                loadTogether(key, likely, then);
+            } else {
+                then.run();
+            }
+        });
+    }
+
+    private void loadTogether(CachedKey key, List<PageQuery> likely, Runnable then) {
         boolean isLoading = key.loads != null;
-        int[] left = {queries.size()};
+        int[] left = {likely.size()};
         Consumer<Loaded> count = _ -> {
             if (--left[0] == 0) {
                 then.run();
             }
         };
-        for (PageQuery query : queries) {
+        for (PageQuery ofAnyKey : likely) {
+            PageQuery query = ofAnyKey.withKey(key.key);
             joinOrStart(isLoading ? loadToJoin(key, query) : null, key, query, true, count);
         }
     }
 
+    /** Null if the call must wait. Only a call that waits finds its key's later events, which {@link BulkLoads} may serve with one read. */
+    private @Nullable LoadedPages loadAtOnce(CachedKey key, PageQuery query, boolean mustCache) {
+        if (isClosed() || loadToJoin(key, query) != null || readAhead.beginsABurst(key.hash)) {
+            return null;
+        }
+        PageQuery extended = readAhead.extend(key.hash, query);
+        List<Page> pages = share.source.loadAtOnce(extended, key.hash, key.pageCount() == 0);
+        return pages.isEmpty() ? null : take(key, mustCache, extended, pages);
+    }
+
+    /** The writes of a key that has been in memory before may all have left it. */
+    private CachedKey newKey(byte[] bytes, int hash) {
+        CachedKey key = new CachedKey(bytes, hash, share);
+        key.evictedThrough = hasEvictedWrites(hash) ? evictor.snapshotThrough() : 0;
+        return key;
+    }
+
     private void joinOrStart(
             @Nullable PageLoad joined, CachedKey key, PageQuery query, boolean mustCache, Consumer<Loaded> then) {
-        PageLoad load = joined;
-        boolean isNew = load == null;
-        if (load == null) {
-            // Until a write has been evicted, the answer may come from the previous owner, which has none of ours.
-            load = new PageLoad(query, hasEvictedWrites(key.hash) ? evictor.snapshotThrough() : 0);
-        }
+        PageLoad load = joined == null ? new PageLoad(query, key.evictedThrough) : joined;
         load.mustCache |= mustCache;
         load.waiters.add(then);
-        if (isNew) {
+        if (joined == null) {
             start(key, load, readAhead.extend(key.hash, query));
         }
     }
@@ -168,7 +213,8 @@ public final class RangeCache implements StateBackend {
 
     @Override
     public boolean hasRoomForLoad() {
-        return loadsInFlight < (usualLoadBytes == 0 ? MAX_LOADS_AT_FIRST : MAX_LOADS);
+        int weighed = loadsInFlight - briefsInFlight + briefsInFlight / BRIEFS_PER_LOAD;
+        return weighed < (usualLoadBytes == 0 ? MAX_LOADS_AT_FIRST : MAX_LOADS);
     }
 
     @Override
@@ -179,6 +225,13 @@ public final class RangeCache implements StateBackend {
     @Override
     public boolean hasEvictedWrites(int hash) {
         return evictor.hasEvictedWrites(hash);
+    }
+
+    @Override
+    public long evictedThrough(byte[] bytes) {
+        int slot = table.slotOf(Keys.hash(bytes), bytes);
+        CachedKey key = slot == KeyTable.NONE ? null : table.at(slot);
+        return key == null ? Long.MAX_VALUE : key.evictedThrough;
     }
 
     /** Written pages that are not in use may then take a quarter of the cache. */
@@ -328,6 +381,12 @@ public final class RangeCache implements StateBackend {
         return slot < table.capacity() ? slot : -1;
     }
 
+    @Override
+    public @Nullable PackedKey briefOf(byte[] bytes, int maxBytes) {
+        int slot = table.slotOf(Keys.hash(bytes), bytes);
+        return slot == KeyTable.NONE ? null : export(slot, maxBytes, WorkingSetPart.BRIEF);
+    }
+
     private @Nullable PackedKey export(int slot, int maxBytes, WorkingSetPart part) {
         CachedKey key = table.at(slot);
         if (key == null) {
@@ -379,7 +438,7 @@ public final class RangeCache implements StateBackend {
     }
 
     private CachedKey add(byte[] bytes, int hash) {
-        CachedKey key = new CachedKey(bytes, hash, share);
+        CachedKey key = newKey(bytes, hash);
         table.add(key);
         account(key.footprint());
         if (isTakingUp() && !hasEvictedWrites(hash)) {
@@ -401,11 +460,11 @@ public final class RangeCache implements StateBackend {
             return null;
         }
         for (PageLoad load : key.loads) {
-            if (key.pageCount() == 0 || load.startsLike(query)) {
+            if (load.startsLike(query)) {
                 return load;
             }
         }
-        return null;
+        return key.pageCount() == 0 ? key.loads.getFirst() : null;
     }
 
     private void start(CachedKey key, PageLoad load, PageQuery query) {
@@ -415,21 +474,33 @@ public final class RangeCache implements StateBackend {
         }
         key.loads.add(load);
         loadsInFlight++;
-        share.source.load(query, key.hash, firstTouch, pages -> {
+        briefsInFlight += load.wantsBrief ? 1 : 0;
+        Consumer<List<Page>> onLoaded = pages -> {
             loadsInFlight--;
+            briefsInFlight -= load.wantsBrief ? 1 : 0;
             if (isClosed()) {
                 return;
             }
-            LoadedPages loaded = take(key, load, query, pages);
+            LoadedPages loaded = load.wantsBrief ? takeBrief(key, pages) : take(key, load.mustCache, query, pages);
             List<PageLoad> loads = Objects.requireNonNull(key.loads);
             loads.remove(load);
             key.loads = loads.isEmpty() ? null : loads;
             load.waiters.forEach(waiter -> waiter.accept(loaded));
-        });
+        };
+        if (load.wantsBrief) {
+            share.source.loadBrief(query, key.hash, onLoaded);
+        } else {
+            share.source.load(query, key.hash, firstTouch, onLoaded);
+        }
+    }
+
+    private LoadedPages takeBrief(CachedKey key, List<Page> pages) {
+        inherit(key, pages);
+        return LoadedPages.NONE;
     }
 
     /** @param pages the answer as an unbroken row, and then perhaps other pages of the key */
-    private LoadedPages take(CachedKey key, PageLoad load, PageQuery query, List<Page> pages) {
+    private LoadedPages take(CachedKey key, boolean mustCache, PageQuery query, List<Page> pages) {
         int row = 0;
         int bytes = 0;
         do {
@@ -439,7 +510,7 @@ public final class RangeCache implements StateBackend {
         // It rises at once and falls slowly, since too low a guess costs memory and too high a one only a little time.
         usualLoadBytes = Math.max(usualLoadBytes + (bytes - usualLoadBytes) / 16, bytes / 2 + 1);
         boolean keep =
-                readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes, memory.isNearlyFull()) || load.mustCache;
+                readAhead.onLoaded(key.hash, query, pages.get(row - 1), bytes, memory.isNearlyFull()) || mustCache;
         loadedBytes += keep ? bytes : 0;
         List<CachedPage> pieces = new ArrayList<>(2);
         for (Page page : pages.subList(0, row)) {

@@ -26,8 +26,13 @@ final class ReadAhead {
 
     private static final int SLOTS = 256;
 
-    /** Where a key's last load ended. */
-    private record Walk(int hash, int untilHash, int aheadBytes, boolean cached) {}
+    /** A cold key's first event seldom makes more loads than this. */
+    private static final int LOADS_BEFORE_A_BURST = 6;
+
+    private static final int LOADS_PER_BURST = 64;
+
+    /** Where a key's last load ended, and how many it has made since another key last took its slot. */
+    private record Walk(int hash, int untilHash, int aheadBytes, boolean cached, int loads) {}
 
     private final Walk[] walks = new Walk[SLOTS];
     private final int[] scannedLately = new int[SLOTS];
@@ -62,8 +67,19 @@ final class ReadAhead {
             scannedLately[slot] = hash + 1;
             scans[slot] = (byte) Math.clamp(earlierScans + (isSameScan ? 0L : 1L), 1, SCANS_TO_ENTER_A_FULL_CACHE);
         }
-        walks[slot] = new Walk(hash, Arrays.hashCode(last.until()), query.aheadBytes(), cached);
+        int loads = (loadsOf(hash) + 1) % LOADS_PER_BURST;
+        walks[slot] = new Walk(hash, Arrays.hashCode(last.until()), query.aheadBytes(), cached, loads);
         return cached;
+    }
+
+    /** Whether a key has just begun to miss again and again. That is said for a few loads, and then not for many. */
+    boolean beginsABurst(int hash) {
+        return loadsOf(hash) / LOADS_BEFORE_A_BURST == 1;
+    }
+
+    private int loadsOf(int hash) {
+        Walk walk = walks[slotOf(hash)];
+        return walk != null && walk.hash() == hash ? walk.loads() : 0;
     }
 
     private boolean continues(int hash, PageQuery query) {

@@ -1,6 +1,9 @@
 package dev.tidewater.engine.worker.cache;
 
 import dev.tidewater.engine.storage.cell.CellNames;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -11,7 +14,11 @@ final class SharedNames {
     /** Longer names are seldom the same for two keys, and would stay here when their pages have gone. */
     private static final int LONGEST_SHARED_BYTES = 64;
 
-    private final byte[][] recent = new byte[4096][];
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final long MIX = 0x9E3779B97F4A7C15L;
+    private static final int SLOT_BITS = 12;
+
+    private final byte[][] recent = new byte[1 << SLOT_BITS][];
 
     SharedNames() {
         Arrays.fill(recent, CellNames.FIRST);
@@ -42,10 +49,16 @@ final class SharedNames {
     }
 
     private int slotOf(byte[] bytes, int start, int length) {
-        int hash = 0;
-        for (int i = start; i < start + length; i++) {
-            hash = 31 * hash + bytes[i];
+        long hash = length;
+        int end = start + length;
+        if (length < Long.BYTES) {
+            for (int i = start; i < end; i++) {
+                hash = hash << Byte.SIZE | (bytes[i] & 0xFF);
+            }
+        } else {
+            // Names differ in their state, which comes first, and in the end of their sub-key.
+            hash += (long) LONG.get(bytes, start) * MIX + (long) LONG.get(bytes, end - Long.BYTES);
         }
-        return (hash ^ (hash >>> 12)) & (recent.length - 1);
+        return (int) ((hash * MIX) >>> (Long.SIZE - SLOT_BITS));
     }
 }

@@ -52,6 +52,12 @@ public final class StateAccess implements CallState {
     private static final int MAX_PREFETCHED_CELL_BYTES = 128;
     private static final int MAX_PREFETCHES = 8;
 
+    /** A call that has loaded more without a wait is parked all the same, so that the loop can do other things and the cache can evict. */
+    private static final int MAX_BYTES_AT_ONCE = 128 << 10;
+
+    /** A load counts for the block that it reads, besides what it brings. */
+    private static final int BYTES_PER_LOAD = 4 << 10;
+
     private static final byte[] NO_CELLS = {};
     private static final CachedKey NO_KEY = new CachedKey(CellNames.FIRST, 0);
 
@@ -92,6 +98,7 @@ public final class StateAccess implements CallState {
     private long bytesRead;
     private long copiedBytes;
     private long walkedBytes;
+    private long bytesAtOnce;
     private boolean keyIsHot;
     private boolean peeks;
     private boolean isOverEarlierWrites;
@@ -121,6 +128,7 @@ public final class StateAccess implements CallState {
         bytesRead = 0;
         copiedBytes = 0;
         walkedBytes = 0;
+        bytesAtOnce = 0;
         dropLoaded();
         prefetches.clear();
         if (!listWalks.isEmpty()) {
@@ -368,7 +376,7 @@ public final class StateAccess implements CallState {
             page = key.bulk.pageForScan(query);
         }
         while (page == null) {
-            loaded = LoadedPages.of(misses.await(query));
+            loaded = load(query);
             page = loaded.answering(key, query);
         }
         return page;
@@ -410,8 +418,19 @@ public final class StateAccess implements CallState {
     private @Nullable CachedPage load(byte[] from, byte[] until, int wantedBytes, boolean readAhead) {
         // A call that keeps missing is walking through its state, so it gets more each time.
         int aheadBytes = readAhead ? (int) Math.min(1 + 3 * walkedBytes, MAX_LOAD_BYTES) : 0;
-        loaded = LoadedPages.of(misses.await(new PageQuery(key.key, from, until, wantedBytes, aheadBytes)));
+        loaded = load(new PageQuery(key.key, from, until, wantedBytes, aheadBytes));
         return find(from);
+    }
+
+    private LoadedPages load(PageQuery query) {
+        boolean willRunAgain = peeks || isOverEarlierWrites;
+        LoadedPages pages = bytesAtOnce < MAX_BYTES_AT_ONCE ? key.loadAtOnce(query, willRunAgain) : null;
+        if (pages == null) {
+            bytesAtOnce = 0;
+            return LoadedPages.of(misses.await(query));
+        }
+        bytesAtOnce += BYTES_PER_LOAD + pages.bytes();
+        return pages;
     }
 
     /** @param isPlace whether the name says where in a map the key is at work, as that of a value or a whole scan does not */

@@ -27,6 +27,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.View;
+import dev.tidewater.api.spi.MendRule;
 import dev.tidewater.api.spi.SentRecord;
 import dev.tidewater.api.spi.SkippedTimer;
 import dev.tidewater.api.spi.SourceMark;
@@ -89,6 +90,9 @@ public final class JobCall<K, V>
     private final class Misses implements CallState.Misses {
         @Override
         public Loaded await(PageQuery query) {
+            if (peeks) {
+                parking.giveUp(new Outcome.Missed(query));
+            }
             parking.await(new Outcome.Missed(query));
             Loaded pages = loaded;
             loaded = Loaded.NONE;
@@ -139,6 +143,7 @@ public final class JobCall<K, V>
 
     private Loaded loaded = Loaded.NONE;
     private boolean pinning;
+    private boolean peeks;
     private @Nullable WriteSet earlierWrites;
 
     /** The id of the one that the event was read from. */
@@ -303,7 +308,7 @@ public final class JobCall<K, V>
 
     public void onLoaded(PageQuery query, Loaded pages) {
         loaded = isParked() ? pages : Loaded.NONE;
-        if (!isParked()) {
+        if (!isParked() && !peeks) {
             pins.removeLimit();
         }
         pins.add(Objects.requireNonNull(key), query);
@@ -330,6 +335,7 @@ public final class JobCall<K, V>
 
     /** See {@link CallState#peek}. */
     public void peek(boolean onlyPeeks) {
+        peeks = onlyPeeks;
         access.peek(onlyPeeks);
     }
 
@@ -361,6 +367,7 @@ public final class JobCall<K, V>
         abandon();
         pins.release();
         pinning = false;
+        peeks = false;
         earlierWrites = null;
         access.clear();
         joinCall.clear();
@@ -588,7 +595,8 @@ public final class JobCall<K, V>
 
     private void check(StateSpec spec) {
         if ((stage.isInternal() && JoinState.includes(spec.name()))
-                || spec.name().equals(StoredFormats.HELD.name())) {
+                || spec.name().equals(StoredFormats.HELD.name())
+                || spec.name().equals(MendRule.RECORDS.name())) {
             return;
         }
         Optional<String> obstacle = undeclared == null ? Optional.empty() : undeclared.use(spec);
@@ -683,7 +691,8 @@ public final class JobCall<K, V>
     private boolean callFunction(Records batch) throws Exception {
         if (stage.isInternal() && Envelope.holdsPartial(batch, index)) {
             timestampMillis = Envelope.timestampOf(batch, index);
-            Envelope.partialOf(batch, index).mergeInto(stage, this, Objects.requireNonNull(undeclared)::isAbandoned);
+            Envelope.partialOf(batch, index)
+                    .mergeInto(stage, decodeKey(batch, index), this, Objects.requireNonNull(undeclared)::isAbandoned);
             return true;
         }
         K decodedKey = decodeKey(batch, index);

@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.JobTopology;
+import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.schema.Code;
@@ -17,6 +18,7 @@ import dev.tidewater.engine.storage.schema.UndeclaredStates;
 import dev.tidewater.engine.time.BoundedLateness;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.FutureRecords;
+import dev.tidewater.engine.time.InputEnd;
 import dev.tidewater.engine.time.JobClock;
 import dev.tidewater.engine.time.KeyedTimer;
 import dev.tidewater.engine.time.RecordTimes;
@@ -65,6 +67,7 @@ public final class Stages {
     private final BroadcastCopies broadcasts;
     private final RangeLookups.Shared forLookups;
     private final List<JobCall<?, ?>> calls = new ArrayList<>();
+    private final List<MendCall<?>> mendCalls = new ArrayList<>();
 
     /** All that this term has heard of. A new leader knows of none at first, and each has cost an operator a command. */
     private final SequencedSet<HeldRecord> heldRecords = new LinkedHashSet<>();
@@ -97,6 +100,7 @@ public final class Stages {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             CallState.Factory states = memory.newCalls();
             calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, Coroutine::plain));
+            mendCalls.add(new MendCall<>(job, stage, layout.keySpelling(), maxRecordBytes, states));
             pools.add(new Pool(
                     new ArrayDeque<>(),
                     () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, loop::coroutine)));
@@ -140,11 +144,11 @@ public final class Stages {
     }
 
     public CallSite siteOf(int partition, KeyedTimer timer) {
-        return CallSite.ofTimer(of(partition).stage().name(), layout.locate(partition), timer.name());
+        return CallSite.ofTimer(of(partition).stage().name(), layout.homeOf(partition), timer.name());
     }
 
     public CallSite siteOfView(int partition, byte[] key) {
-        return CallSite.ofView(of(partition).stage().name(), layout.locate(partition), key);
+        return CallSite.ofView(of(partition).stage().name(), layout.homeOf(partition), key);
     }
 
     public JobClock clock() {
@@ -184,6 +188,10 @@ public final class Stages {
     /** The stage's shared one, for reads by key. It is never parked. */
     public JobCall<?, ?> of(int partition) {
         return calls.get(layout.stageOf(partition));
+    }
+
+    public MendCall<?> mendCallOf(int partition) {
+        return mendCalls.get(layout.stageOf(partition));
     }
 
     /** The stage that a read goes to, unless there is no such stage with keys. */
@@ -249,18 +257,24 @@ public final class Stages {
         BoundedLateness.Timestamps accepted = (records, at) ->
                 times.ofAccepted(records, at, lookups == null ? null : lookups.forDryCall(partition, records, at));
         return new BoundedLateness(
-                time,
-                guard.apply(times),
-                guard.apply(accepted),
-                stage.deadLetterTopic() != null,
-                new FutureRecords(
                         time,
-                        clock,
-                        commits,
-                        skip,
-                        (offset, millis) -> !heldRecords.isEmpty()
-                                && heldRecords.contains(new HeldRecord(partition, new FutureRecord(offset, millis)))),
-                TimeLeaps.areQuestionedIn(stage) ? new TimeLeaps(stage, times, accepted, surroundings) : null,
-                used);
+                        guard.apply(times),
+                        guard.apply(accepted),
+                        stage.deadLetterTopic() != null,
+                        new FutureRecords(
+                                time,
+                                clock,
+                                commits,
+                                skip,
+                                (offset, millis) -> !heldRecords.isEmpty()
+                                        && heldRecords.contains(
+                                                new HeldRecord(partition, new FutureRecord(offset, millis)))),
+                        TimeLeaps.areQuestionedIn(stage) ? new TimeLeaps(stage, times, accepted, surroundings) : null,
+                        used)
+                .endingAt(layout.until()
+                        .map(until -> new InputEnd(
+                                until.endsOf(stage.input()).get(index),
+                                until.lastWatermark(),
+                                !Until.needsEveryRow(job, stage))));
     }
 }

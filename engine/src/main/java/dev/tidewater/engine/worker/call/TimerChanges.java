@@ -24,6 +24,8 @@ public final class TimerChanges implements Timers {
     /** A hold makes other timers wait too, and for nothing if the job did not count its timer from the time of day. */
     private static final long LONGEST_HOLD_MILLIS = Duration.ofHours(1).toMillis();
 
+    private static final long NOT_TOLD = Long.MIN_VALUE;
+
     /** To settle a watermark may take a call of the job's function, which must not come in the middle of another. */
     private static final class Unwinding extends Error {
         private static final long serialVersionUID = 1L;
@@ -52,6 +54,9 @@ public final class TimerChanges implements Timers {
 
     private boolean unwinding;
 
+    /** The latest time that the call was told. Its worker may stall before it sets a timer, which was not meant to be due at once. */
+    private long knownMillis = NOT_TOLD;
+
     /** The most doubtful time that the call was told, and how much later it may really have been. */
     private long toldMillis;
 
@@ -72,6 +77,7 @@ public final class TimerChanges implements Timers {
         leastNowMillis = newLeastNowMillis;
         watermark = newWatermark;
         doubtMillis = 0;
+        knownMillis = NOT_TOLD;
         if (!changes.isEmpty()) {
             changes.clear();
             dueWhenSet.clear();
@@ -184,6 +190,7 @@ public final class TimerChanges implements Timers {
     @Override
     public long nowMillis() {
         long nowMillis = Math.max(clock.nowMillis(), leastNowMillis);
+        knownMillis = Math.max(knownMillis, nowMillis);
         if (clock.doubtMillis() > doubtMillis) {
             toldMillis = nowMillis;
             doubtMillis = clock.doubtMillis();
@@ -201,7 +208,8 @@ public final class TimerChanges implements Timers {
         changes.put(usable(timer), true);
         if (stage.hasJobsTimers()
                 && KeyedTimer.Line.of(timer) == KeyedTimer.Line.PROCESSING_TIME
-                && timer.atMillis() <= Math.max(clock.nowMillis(), leastNowMillis)) {
+                && timer.atMillis() <= Math.max(clock.nowMillis(), leastNowMillis)
+                && (knownMillis == NOT_TOLD || timer.atMillis() <= knownMillis)) {
             dueWhenSet.add(timer);
         }
     }

@@ -3,8 +3,6 @@ package dev.tidewater.engine.worker.commit;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.worker.call.Emitted;
 import java.util.ArrayList;
@@ -27,14 +25,13 @@ public final class CombinedRecords {
         long markedThrough();
     }
 
-    private final FeatureGate features;
     /** By an output's place among the job's. */
     private final @Nullable TopicCombiner<?, ?>[] byOutput;
 
     private final List<TopicCombiner<?, ?>> topics = new ArrayList<>();
 
-    CombinedRecords(Job job, CommitDraft draft, FeatureGate features) {
-        this.features = features;
+    CombinedRecords(Job job, CommitDraft draft) {
+
         List<Output<?, ?>> outputs = job.outputs();
         this.byOutput = new TopicCombiner<?, ?>[outputs.size()];
         for (int place = 0; place < outputs.size(); place++) {
@@ -47,9 +44,9 @@ public final class CombinedRecords {
         }
     }
 
-    /** Whether the job has anything to combine, and every node can read that. */
+    /** Whether the job has anything to combine. */
     public boolean isActive() {
-        return !topics.isEmpty() && features.has(Feature.PARTIAL_AGGREGATES);
+        return !topics.isEmpty();
     }
 
     /** Later records for these states go as they are, since other code would drop their partial aggregates, but takes records. */

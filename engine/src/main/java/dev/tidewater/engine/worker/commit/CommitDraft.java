@@ -10,6 +10,7 @@ import dev.tidewater.engine.journal.output.OutputBuffer;
 import dev.tidewater.engine.journal.output.OutputTopic;
 import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.keyspace.SharedLogs;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.protocol.Feature;
@@ -43,7 +44,10 @@ public final class CommitDraft {
 
     /** One topic's buffers, made when first used. They last for the term, because they count its sequences. */
     private record Topic(
-            int id, OutputTopic known, @Nullable OutputBuffer[] buffers) {}
+            int id,
+            OutputTopic known,
+            SharedLogs logs,
+            @Nullable OutputBuffer[] buffers) {}
 
     private final List<Output<?, ?>> outputs;
     private final Map<String, Topic> topics = new HashMap<>();
@@ -73,7 +77,7 @@ public final class CommitDraft {
         this.writer = ResultIds.writerOf(producerId, layout.instance());
         this.features = features;
         this.outputs = job.outputs();
-        this.combined = new CombinedRecords(job, this, features);
+        this.combined = new CombinedRecords(job, this);
         this.readsByAnotherHash =
                 job.stages().stream().anyMatch(stage -> !stage.partitioner().equals(Partitioner.MURMUR2));
         for (JobTopology.Topic topic : layout.outputs()) {
@@ -86,7 +90,12 @@ public final class CommitDraft {
                     && !known.isAlsoInput()) {
                 known.markAsInternal();
             }
-            topics.put(topic.name(), new Topic(topics.size(), known, new OutputBuffer[topic.partitions()]));
+            SharedLogs logs = layout.inputs().stream()
+                    .filter(input -> input.topic().equals(topic.name()) && input.sharedLogs() > 0)
+                    .map(JobTopology.Input::logs)
+                    .findFirst()
+                    .orElseGet(() -> new SharedLogs(topic.partitions(), topic.partitions()));
+            topics.put(topic.name(), new Topic(topics.size(), known, logs, new OutputBuffer[topic.partitions()]));
         }
         this.topicOfOutput = outputs.stream()
                 .map(output -> topic(nameOf(output, job, layout)))
@@ -135,17 +144,6 @@ public final class CommitDraft {
                         .isPresent());
     }
 
-    /** Whether it may have a record for a partition of which no end is known yet. */
-    boolean lacksAFloor() {
-        if (written.stream().allMatch(OutputTopic::hasAllFloors)) {
-            return false;
-        }
-        return used.stream().anyMatch(buffer -> !buffer.hasFloor())
-                || held.stream()
-                        .anyMatch(late -> late != null
-                                && !topicOfOutput.get(late.output()).known().hasAllFloors());
-    }
-
     public long number() {
         return number;
     }
@@ -162,6 +160,10 @@ public final class CommitDraft {
 
     public CombinedRecords combined() {
         return combined;
+    }
+
+    boolean has(Feature feature) {
+        return features.has(feature);
     }
 
     void addReleased(Emitted.Encoded record) {
@@ -233,11 +235,29 @@ public final class CommitDraft {
         return count;
     }
 
+    /** Adds a record to those of a topic's partitions that this commit has others for, and returns how many they are. */
+    public int addToWrittenPartitions(String topicName, byte[] value) {
+        Topic topic = topic(topicName);
+        int count = 0;
+        releaseCombined(topic);
+        for (OutputBuffer buffer : topic.buffers()) {
+            if (buffer != null && !buffer.isEmpty() && !isFull.test(buffer.partition())) {
+                add(topic, buffer.partition().index(), new OutputRecords.Entry(null, value, List.of()));
+                count++;
+            }
+        }
+        return count;
+    }
+
+    private void releaseCombined(Topic topic) {
+        combined.release(output -> topicOfOutput.get(output).id() == topic.id());
+    }
+
     /** For a record that is sent again now and then, so that a partition which is full can do without it. Returns whether none was. */
     public boolean addToPartitions(String topicName, int from, int until, byte[] value) {
         Topic topic = topic(topicName);
         boolean haveAll = true;
-        combined.release(output -> topicOfOutput.get(output).id() == topic.id());
+        releaseCombined(topic);
         for (int partition = from; partition < until; partition++) {
             OutputBuffer buffer = topic.buffers()[partition];
             if (buffer == null || !isFull.test(buffer.partition())) {
@@ -333,7 +353,8 @@ public final class CommitDraft {
     }
 
     private static int partitionOf(byte[] key, Topic topic) {
-        return Keys.partition(Partitioner.MURMUR2, key, 0, key.length, topic.buffers().length);
+        SharedLogs logs = topic.logs();
+        return logs.logOf(Keys.partition(Partitioner.MURMUR2, key, 0, key.length, logs.partitions()));
     }
 
     private long placeOf(Topic topic, int partition) {
@@ -408,7 +429,7 @@ public final class CommitDraft {
     private OutputBuffer buffer(Topic topic, int partition) {
         OutputBuffer buffer = topic.buffers()[partition];
         if (buffer == null) {
-            buffer = new OutputBuffer(topic.known(), partition, writer, features);
+            buffer = new OutputBuffer(topic.known(), partition, writer);
             topic.buffers()[partition] = buffer;
         }
         if (buffer.isEmpty()) {

@@ -10,7 +10,7 @@ import java.time.Duration;
  *   <li>At the end of the log, input is read once an interval and committed as soon as it has been processed. An event
  *       then waits for one interval at most, and not for one to be read and another to be committed.
  *   <li>What an earlier stage has sent does not wait for the next interval. It is read and committed after a short pause, which grows
- *       with the batches that a commit publishes, since those are what brokers pay for. A wide job so keeps to the interval.
+ *       with what a commit's batches take of the {@link BatchBudget}. A wide job so keeps to the interval.
  *   <li>Behind the end, a commit may go on growing while it is small beside the backlog. That adds little to what its events
  *       have already waited, and lets a key's later results replace its earlier ones.
  * </ul>
@@ -22,9 +22,6 @@ public final class CommitScheduler {
     private static final int BACKLOG_PER_COMMITTED_EVENT = 8;
     private static final int MAX_INTERVALS_PER_COMMIT = 4;
     private static final long LONGEST_SLOW_ROUND_NANOS = Duration.ofMillis(25).toNanos();
-
-    /** So the commits that come early publish at most about 5,000 batches a second. */
-    private static final long HOP_NANOS_PER_BATCH = 200_000;
 
     private static final long SHORTEST_HOP_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -76,11 +73,11 @@ public final class CommitScheduler {
                 advancedNanos + (intake.roundUnfinished() ? intervalNanos / 4 : 0));
     }
 
-    void onSealed(long nowNanos, long events, int batches) {
-        if (batches > 0) {
+    /** @param batchNanos what the commit's batches take of the budget */
+    void onSealed(long nowNanos, long events, long batchNanos) {
+        if (batchNanos > 0) {
             // It rises at once and falls slowly, so that the small commits between wide ones do not hide those.
-            long pauseNanos = batches * HOP_NANOS_PER_BATCH;
-            usualHopNanos = Math.max(pauseNanos, usualHopNanos + (pauseNanos - usualHopNanos) / 16);
+            usualHopNanos = Math.max(batchNanos, usualHopNanos + (batchNanos - usualHopNanos) / 16);
         }
         sealedNanos = nowNanos;
         eventsAtSeal = events;

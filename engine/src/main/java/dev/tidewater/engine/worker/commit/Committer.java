@@ -59,6 +59,9 @@ public final class Committer {
     /** A reader gives up after a failure timeout, however long the commit interval is. */
     private long waitersDueNanos = Long.MAX_VALUE;
 
+    /** When a commit is due for offsets alone. */
+    private long offsetsDueNanos = Long.MAX_VALUE;
+
     private boolean wanted = true;
     private boolean urgent;
     private long timerNanos = Long.MAX_VALUE;
@@ -197,6 +200,23 @@ public final class Committer {
         wanted = true;
     }
 
+    /** Asks for a commit, but for none that is early. */
+    public void commitInTime() {
+        wanted = true;
+    }
+
+    /** For a range that has only passed records between stages that are no events of its own. In a wide job those never stop coming. */
+    public void commitOffsets() {
+        long patienceNanos = Math.min(
+                outputs.budget().nanosPerEmptyCommit(),
+                settings.heartbeatInterval().toNanos());
+        if (patienceNanos <= scheduler.hopNanos()) {
+            commitSoon();
+        } else {
+            offsetsDueNanos = Math.min(offsetsDueNanos, loop.nanos() + patienceNanos);
+        }
+    }
+
     public void commitNow() {
         urgent = true;
         wanted = true;
@@ -247,7 +267,8 @@ public final class Committer {
     /** @param beforeSealing may add to the draft */
     public void sealIfDue(CommitScheduler.Intake intake, Runnable beforeSealing) {
         long now = loop.nanos();
-        if (outputs.holdsBackTheCommit(wake) || journal.isBusy() || !(wanted || restatements.isOverdue(now))) {
+        wanted |= offsetsDueNanos <= now;
+        if (journal.isBusy() || !(wanted || restatements.isOverdue(now))) {
             return;
         }
         long dueNanos = Math.min(waitersDueNanos, scheduler.dueNanos(intake, context.counters().events));
@@ -381,10 +402,14 @@ public final class Committer {
         List<Runnable> waiting = waiters;
         waiters = new ArrayList<>();
         waitersDueNanos = Long.MAX_VALUE;
+        offsetsDueNanos = Long.MAX_VALUE;
         wanted = false;
         urgent = false;
         timerNanos = Long.MAX_VALUE;
-        scheduler.onSealed(now, context.counters().events, commit.outputs().size());
+        scheduler.onSealed(
+                now,
+                context.counters().events,
+                commit.outputs().size() * outputs.budget().nanosPerBatch());
 
         Optional<Commit> carrying = carryIfDue(commit);
         Commit written = carrying.orElse(commit);

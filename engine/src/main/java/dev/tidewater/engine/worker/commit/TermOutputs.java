@@ -5,6 +5,7 @@ import dev.tidewater.engine.journal.JournalRecord.Commit;
 import dev.tidewater.engine.journal.JournalRecord.OutputBatch;
 import dev.tidewater.engine.journal.output.DuplicateMonitor;
 import dev.tidewater.engine.journal.output.FenceCheck;
+import dev.tidewater.engine.journal.output.OutputTopic;
 import dev.tidewater.engine.journal.output.OutputWatch;
 import dev.tidewater.engine.journal.output.Publisher;
 import dev.tidewater.engine.keyspace.Epoch;
@@ -14,7 +15,6 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Receipt;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.OutputDoubt;
@@ -48,6 +48,9 @@ public final class TermOutputs {
     /** Held records are journaled as unsent after this part of a failure timeout. An ordinary move's hold ends sooner, and costs no commit. */
     private static final int PART_OF_TIMEOUT_TO_NOTE_UNSENT = 4;
 
+    /** Beside the cost of so many bytes, that of their batch is small. */
+    private static final int FULL_BATCH_BYTES = 64 << 10;
+
     /**
      * What it needs of its term.
      *
@@ -68,10 +71,10 @@ public final class TermOutputs {
     private final Releases releases;
     private final PendingOutputNotifier heirs;
     private final OutputBackpressure backpressure;
+    private final BatchBudget budget;
 
     private long lastRestatingCommit;
     private boolean misplacesKeys;
-    private boolean commitAwaitsAFloor;
     private boolean journalIsWaived;
 
     TermOutputs(
@@ -84,6 +87,7 @@ public final class TermOutputs {
         this.context = context;
         this.draft = draft;
         Ports ports = context.ports();
+        this.budget = new BatchBudget(ports.log().batchesPerSecond());
         Duration timeout = context.settings().failureTimeout();
         this.watch = OutputWatch.start(
                 ports, draft.writtenTopics(), timeout.multipliedBy(TIMEOUTS_PER_OUTPUT_SURVEY), host.wake());
@@ -106,6 +110,19 @@ public final class TermOutputs {
         publisher.holdFrom(partition -> lateFloors.holds(partition) || unsent.holds(partition) || scope.holds(partition)
                 ? 0
                 : inherited.firstHeldCommit(partition));
+        draft.writtenTopics().stream().filter(OutputTopic::isInternal).forEach(this::pace);
+    }
+
+    /** All that waits for the pacer takes no more room than one commit, so it never brings about backpressure. */
+    private void pace(OutputTopic topic) {
+        publisher.pace(
+                topic.name(),
+                () -> budget.nanosPerBatch(topic.partitions()),
+                Math.min(FULL_BATCH_BYTES, context.settings().commitBytes() / topic.partitions()));
+    }
+
+    public BatchBudget budget() {
+        return budget;
     }
 
     public InheritedOutputs inherited() {
@@ -119,15 +136,11 @@ public final class TermOutputs {
         heirs.onAssigned(assignment.heirs());
         Map<Epoch, PendingOutputs> listed = new TreeMap<>();
         assignment.pendingOutputs().forEach(pending -> listed.put(pending.epoch(), pending));
-        releases.onListed(
-                listed,
-                assignment.grants().stream()
-                        .filter(grant -> !grant.closed())
-                        .map(Grant::epoch)
-                        .collect(Collectors.toSet()));
-        if (assignment.layout().has(Feature.INHERITED_OUTPUTS)) {
-            inherited.onListed(listed);
-        }
+        List<Grant> open =
+                assignment.grants().stream().filter(grant -> !grant.closed()).toList();
+        releases.onListed(listed, open.stream().map(Grant::epoch).collect(Collectors.toSet()));
+        budget.onAssigned(assignment.layout().ids(), open.stream().map(Grant::range));
+        inherited.onListed(listed);
     }
 
     public void tick() {
@@ -165,11 +178,8 @@ public final class TermOutputs {
                 .toList();
     }
 
-    /** A floor is worth no trim unless a finisher would trust it in an emptied log. */
     public List<TopicFloors> takeSettledFloors(RecoveryPoint point) {
-        return context.features().has(Feature.FIRM_FLOORS)
-                ? settledFloors.take(context.ports().loop().nanos(), publishedThrough(), point.commit())
-                : List.of();
+        return settledFloors.take(context.ports().loop().nanos(), publishedThrough(), point.commit());
     }
 
     public boolean isAnyRefused() {
@@ -219,25 +229,12 @@ public final class TermOutputs {
                                 context.admission().info().id(),
                                 "holds back its results for " + held
                                         + " until those of its ranges' earlier owners are published. It goes on by itself once they are"));
-        return Stream.of(
-                        watch.problems(
-                                !inheritsOutputs(), partition -> commitAwaitsAFloor || lateFloors.holds(partition)),
-                        publisher.problem().stream(),
-                        holding)
+        return Stream.of(watch.problems(lateFloors::holds), publisher.problem().stream(), holding)
                 .flatMap(problems -> problems);
     }
 
     boolean awaitsSetup() {
-        return !watch.isReady(!inheritsOutputs()) || misplacesKeys || commitAwaitsAFloor;
-    }
-
-    /** A job that has no {@link LateFloors} yet cannot commit a record whose partition has no floor. */
-    boolean holdsBackTheCommit(Runnable onChanged) {
-        if (commitAwaitsAFloor != (!inheritsOutputs() && draft.lacksAFloor())) {
-            commitAwaitsAFloor = !commitAwaitsAFloor;
-            onChanged.run();
-        }
-        return commitAwaitsAFloor;
+        return !watch.isReady() || misplacesKeys;
     }
 
     void onJournalWaived() {
@@ -261,7 +258,7 @@ public final class TermOutputs {
     Optional<BacklogNotes> takeNotes(long commit) {
         List<BacklogNotes.Hold> holds = inherited.forJournal();
         // Otherwise one stalled partition would have a finisher go through all the others' outputs since.
-        Optional<BacklogNotes.Published> published = inheritsOutputs() && publishedThrough() < lastRestatingCommit
+        Optional<BacklogNotes.Published> published = publishedThrough() < lastRestatingCommit
                 ? Optional.of(new BacklogNotes.Published(
                         lastRestatingCommit, publisher.unpublishedBefore(lastRestatingCommit + 1)))
                 : Optional.empty();
@@ -306,12 +303,8 @@ public final class TermOutputs {
         return publisher.publishedThrough();
     }
 
-    private boolean inheritsOutputs() {
-        return context.features().has(Feature.INHERITED_OUTPUTS);
-    }
-
     /** With no journal, nobody else could publish them. And a successor that spreads keys otherwise would hold the wrong partitions. */
     private boolean mayLeaveOutputs() {
-        return inheritsOutputs() && !journalIsWaived && !misplacesKeys;
+        return !journalIsWaived && !misplacesKeys;
     }
 }

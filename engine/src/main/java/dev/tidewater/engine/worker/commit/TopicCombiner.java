@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.commit;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.spi.Combiner;
 import dev.tidewater.engine.port.JobFailure;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.PartialAggregate;
 import dev.tidewater.engine.worker.call.Emitted;
@@ -50,7 +51,9 @@ final class TopicCombiner<V, A> {
             return false;
         }
         boolean mayBeRejected = timestampMillis <= emitter.markedThrough() || pane.number() == Combiner.NO_PANE;
-        if (mayBeRejected || isStopped || draft.watchesWrites()) {
+        boolean isNeededWhole = combiner.passesResultsOn()
+                && !(draft.has(Feature.COMBINED_UPDATES) && Envelope.isPlainEvent(record.value()));
+        if (mayBeRejected || isNeededWhole || isStopped || draft.watchesWrites()) {
             release(held);
             return false;
         }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a range take the records of its sources in the order of their cuts of the broadcast tables, as it would if it kept up. If one source ran ahead
- * in a backlog, a key's events would come long before the timers that belong among them, or the other way round. A key never goes back to an older
+ * in a backlog, a key's events would come long before the timers that belong among them, or before its events in another source. A key never goes back to an older
  * table, so whichever came second would see a later one than its own.
  *
  * <p>A record whose cut the range has reached goes on at once, so while the tables are quiet nothing waits. Any other waits until no source can

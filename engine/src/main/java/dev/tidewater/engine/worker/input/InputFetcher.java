@@ -5,6 +5,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.SharedLogs;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.keyspace.SourceFilter;
 import dev.tidewater.engine.port.AllOf;
@@ -44,6 +45,8 @@ import org.slf4j.LoggerFactory;
  * Fills one term's input queues. Each answer is offered to every range of its partition, and a range that is just ahead
  * of a read in flight waits for that read, so ranges that are near each other fall into step. One that is far behind,
  * or full, reads on its own and holds nobody up. The {@link InputBudget} bounds what they all hold together.
+ *
+ * <p>Partitions that share a log also share its reads. They all go by the id of the first of them, but each is offered only its {@link SharedRead part}.
  */
 public final class InputFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(InputFetcher.class);
@@ -214,8 +217,8 @@ public final class InputFetcher {
         check.lookIfDue();
         InputQueue queue = new InputQueue(range, offsetHint, check, ports.loop()::nanos);
         queue.answeredNanos = ports.loop().nanos();
-        queues.computeIfAbsent(range.partition(), partition -> new ArrayList<>())
-                .add(queue);
+        queue.readersOfLog = logsOf(range.partition()).mostReaders();
+        queues.computeIfAbsent(logOf(queue), partition -> new ArrayList<>()).add(queue);
         return queue;
     }
 
@@ -226,7 +229,7 @@ public final class InputFetcher {
      */
     public MergedInput merge(InputQueue home, Checkpoint start, Partitioner partitioner) {
         Range range = start.range();
-        int index = layout.locate(range.partition()).index();
+        int index = layout.ids().indexOf(range.partition());
         PartitionHistory history = layout.historyOf(start.epoch(), range);
         home.partitionCheck().placeBy(partitioner);
         List<SourceQueue> sources = new ArrayList<>();
@@ -249,13 +252,20 @@ public final class InputFetcher {
     }
 
     public void close(InputQueue queue) {
-        queues.computeIfPresent(
-                queue.partition(), (partition, open) -> open.remove(queue) && open.isEmpty() ? null : open);
+        queues.computeIfPresent(logOf(queue), (partition, open) -> open.remove(queue) && open.isEmpty() ? null : open);
         queue.clear();
         budget.onClosed(queue);
-        if (!queues.containsKey(queue.partition())) {
-            deletedRows.forget(queue.partition());
+        if (!queues.containsKey(logOf(queue))) {
+            deletedRows.forget(logOf(queue));
         }
+    }
+
+    private int logOf(InputQueue queue) {
+        return layout.firstInLogOf(queue.partition());
+    }
+
+    private SharedLogs logsOf(int partition) {
+        return layout.inputs().get(layout.stageOf(partition)).logs();
     }
 
     private PartitionCheck newCheck(int stage) {
@@ -320,7 +330,7 @@ public final class InputFetcher {
                 }
                 if (borrowsForBacklog) {
                     InputBudget.Loan loan = budget.lendForBacklog(queue, now);
-                    read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
+                    read(logOf(queue), From.nextOf(queue), loan.bytes(), loan);
                 } else if (queue.nextRecordBytes() > readBytes) {
                     queue.largeRecordOffset = queue.readOffset();
                     if (queue.canUseLoan()) {
@@ -328,7 +338,7 @@ public final class InputFetcher {
                         borrowers.add(queue);
                     }
                 } else if (roundsOf(queue.partition()).joinIfDue(now) || queue.isBehind()) {
-                    read(queue.partition(), From.nextOf(queue), readBytes, null);
+                    read(logOf(queue), From.nextOf(queue), readBytes, null);
                 } else {
                     roundsOf(queue.partition()).awaitNext(now);
                 }
@@ -344,7 +354,7 @@ public final class InputFetcher {
             if (budget.canLend(stage)) {
                 queue.loanTicket = 0;
                 InputBudget.Loan loan = budget.lend(queue, stage, now);
-                read(queue.partition(), From.nextOf(queue), loan.bytes(), loan);
+                read(logOf(queue), From.nextOf(queue), loan.bytes(), loan);
             } else if (queue.problem.isEmpty() && !budget.hasLentSince(stage, now - LOAN_PATIENCE_NANOS)) {
                 queue.problem = Optional.of(InputProblems.noRoom(
                         layout.locate(queue.partition()), queue.readOffset(), queue.nextRecordBytes()));
@@ -432,7 +442,7 @@ public final class InputFetcher {
                 || now < queue.retryAtNanos) {
             return false;
         }
-        for (From inFlight : readsInFlight.getOrDefault(queue.partition(), List.of())) {
+        for (From inFlight : readsInFlight.getOrDefault(logOf(queue), List.of())) {
             if (inFlight.isJustBefore(From.nextOf(queue))) {
                 return false;
             }
@@ -576,9 +586,9 @@ public final class InputFetcher {
         idlePartitions.onAnswer(result, open, rounds.intervalNanos());
         switch (result) {
             case Result.Ok<Records>(Records records) -> {
-                InputBatch batch =
-                        InputBatch.of(partition, ++serial, askedMillis, ports.loop(), from.offset(), records);
+                IntFunction<InputBatch> batches = batchesOf(partition, from.offset(), askedMillis, records);
                 for (InputQueue queue : open) {
+                    InputBatch batch = batches.apply(queue.partition());
                     if (takesTombstones.test(layout.stageOf(partition))) {
                         queue.appendTimes().ifPresent(times -> times.onRead(records.endOffset(), askedMillis));
                     }
@@ -608,6 +618,28 @@ public final class InputFetcher {
                         .filter(queue -> From.nextOf(queue).equals(from))
                         .forEach(queue -> onFailure(queue, failed));
         }
+    }
+
+    /** By the id of the partition that is offered it. */
+    private IntFunction<InputBatch> batchesOf(int partition, long fromOffset, long askedMillis, Records records) {
+        long number = ++serial;
+        SharedLogs logs = logsOf(partition);
+        if (!logs.areShared()) {
+            InputBatch whole = InputBatch.of(partition, number, askedMillis, ports.loop(), fromOffset, records);
+            return _ -> whole;
+        }
+        SharedRead read = new SharedRead(records, logs, layout.locate(partition).index());
+        Map<Integer, InputBatch> parts = new HashMap<>();
+        return id -> parts.computeIfAbsent(
+                id,
+                _ -> InputBatch.ofPart(
+                        id,
+                        number,
+                        askedMillis,
+                        ports.loop(),
+                        fromOffset,
+                        records,
+                        read.of(layout.ids().indexOf(id))));
     }
 
     private void onContradiction(InputQueue queue, LeaderEpochEnd end) {

@@ -57,7 +57,9 @@ public final class InputQueue implements RangeInput {
         Watermark @Nullable [] ofPartition;
 
         int taken;
-        int seen;
+
+        private int seenForCalls;
+        private int seenForKeys;
 
         Share(
                 InputBatch batch,
@@ -76,6 +78,19 @@ public final class InputQueue implements RangeInput {
 
         long offsetOf(int record) {
             return batch.records().offsets()[indices[record]];
+        }
+
+        int see(Seeker seeker) {
+            int next = nextUnseen(seeker);
+            switch (seeker) {
+                case CALLS -> seenForCalls = next + 1;
+                case KEYS -> seenForKeys = next + 1;
+            }
+            return next;
+        }
+
+        int nextUnseen(Seeker seeker) {
+            return Math.max(taken, seeker == Seeker.CALLS ? seenForCalls : seenForKeys);
         }
 
         /** The watermark after one of them, unless it is known not to raise that. */
@@ -189,6 +204,9 @@ public final class InputQueue implements RangeInput {
 
     /** Whether it has yet to pass the cut of that growth; see {@link CutPassage}. */
     boolean awaitsFloor;
+
+    /** How many partitions lie in the log that it reads. */
+    int readersOfLog = 1;
 
     /** Whether the epoch of the record before its offset has been asked for. */
     boolean lookedBack;
@@ -324,12 +342,12 @@ public final class InputQueue implements RangeInput {
                 .withPendingTombstones(pendingTombstones(sealed.offset()));
     }
 
-    /** For a checkpoint at a position; see {@link SourcePosition#pendingTombstones}. */
+    /** For a checkpoint at a position; see {@link dev.tidewater.engine.storage.checkpoint.SourcePosition#pendingTombstones}. */
     public Optional<PendingTombstones> pendingTombstones(long position) {
         return appendTimes == null ? Optional.empty() : appendTimes.pendingAt(position);
     }
 
-    /** See {@link SourcePosition#loadEnd}. */
+    /** See {@link dev.tidewater.engine.storage.checkpoint.SourcePosition#loadEnd}. */
     long loadEnd() {
         return appendTimes == null ? 0 : appendTimes.loadEnd();
     }
@@ -439,8 +457,9 @@ public final class InputQueue implements RangeInput {
         return readWatermark.millis();
     }
 
+    /** In a shared log, that is its partition's share of the offsets. */
     public long lag() {
-        return distance(position(), endOffset);
+        return Math.ceilDiv(distance(position(), endOffset), readersOfLog);
     }
 
     @Override
@@ -513,14 +532,13 @@ public final class InputQueue implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
+    public void lookAhead(Seeker seeker, Predicate<InputBatch> isReady, Lookout lookout) {
         for (Share share : shares) {
-            share.seen = Math.max(share.seen, share.taken);
-            if (share.seen < share.count && !isReady.test(share.batch)) {
+            if (share.nextUnseen(seeker) < share.count && !isReady.test(share.batch)) {
                 return;
             }
-            while (share.seen < share.count) {
-                int next = share.seen++;
+            while (share.nextUnseen(seeker) < share.count) {
+                int next = share.see(seeker);
                 Watermark watermark = share.before == null ? readWatermark : share.before[next];
                 int index = share.indices[next];
                 if (!lookout.see(
@@ -602,7 +620,7 @@ public final class InputQueue implements RangeInput {
 
     /** What the range had seen that cannot be of the same log as a batch which it would otherwise take. */
     Optional<LeaderEpochEnd> contradictedBy(InputBatch batch) {
-        return reaches(batch) ? readEnds.contradictedBy(batch.records()) : Optional.empty();
+        return reaches(batch) ? readEnds.contradictedBy(batch) : Optional.empty();
     }
 
     /** What must be found in the log again, after this read, before the range may take it. */
@@ -761,6 +779,9 @@ public final class InputQueue implements RangeInput {
         } else if (rule != null && records.count() == 0 && readOffset >= records.endOffset()) {
             rule.wasGrantedAt(openedJobNanos);
             idleWatermark = rule.atEnd(batch.askedMillis(), batch.readJobNanos());
+            if (rule.atEndOfJob(readOffset) != WatermarkRule.NONE) {
+                raiseIdleWatermark(rule.atEndOfJob(readOffset));
+            }
         }
     }
 

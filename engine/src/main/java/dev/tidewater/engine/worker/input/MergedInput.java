@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * The input of a range that has several sources, since its topic has gained partitions. It gives their batches turns, as the
  * {@link GenerationGate}s allow. Records stay in their sources' queues until they are processed, so a commit has an exact prefix of each.
  *
- * <p>A range with timers on the way to a broadcast lookup gives turns to parts of batches instead, in their {@link CutOrder}.
+ * <p>A range on the way to a broadcast lookup gives turns to parts of batches instead, in their {@link CutOrder}.
  *
  * <p>The watermark is the lowest of the sources' own. It is fixed for a batch when that gets its turn, since calls may begin ahead of theirs.
  */
@@ -251,15 +251,14 @@ public final class MergedInput implements RangeInput {
     }
 
     @Override
-    public void lookAhead(Predicate<InputBatch> isReady, Lookout lookout) {
+    public void lookAhead(Seeker seeker, Predicate<InputBatch> isReady, Lookout lookout) {
         for (Turn turn : turns) {
             InputQueue.Share share = turn.share;
-            share.seen = Math.max(share.seen, share.taken);
-            if (share.seen < turn.until && !isReady.test(share.batch)) {
+            if (share.nextUnseen(seeker) < turn.until && !isReady.test(share.batch)) {
                 return;
             }
-            while (share.seen < turn.until) {
-                int next = share.seen++;
+            while (share.nextUnseen(seeker) < turn.until) {
+                int next = share.see(seeker);
                 if (!lookout.see(
                         share.batch,
                         share.indices[next],

@@ -22,6 +22,12 @@ public sealed interface RangeInput extends SourcePlace.Finder permits InputQueue
         boolean see(InputBatch batch, int index, long rank, Watermark before, boolean awaitsJudgement);
     }
 
+    /** Who looks ahead. Each has a place of its own in the input. */
+    enum Seeker {
+        CALLS,
+        KEYS
+    }
+
     Range range();
 
     /** Comes before each turn of its range. It may cost calls of the job's function. */
@@ -41,8 +47,8 @@ public sealed interface RangeInput extends SourcePlace.Finder permits InputQueue
 
     void removeHead();
 
-    /** Shows each record once, in order, with the watermark that it will have at the head. It stops before a batch that is not ready. */
-    void lookAhead(Predicate<InputBatch> isReady, Lookout lookout);
+    /** Shows a seeker each record once, in order, with the watermark that it will have at the head. It stops before a batch that is not ready. */
+    void lookAhead(Seeker seeker, Predicate<InputBatch> isReady, Lookout lookout);
 
     /** The watermark at the head. It may cost a call of the job's function. */
     long watermark();

@@ -34,11 +34,11 @@ record ReadEnds(List<LeaderEpochEnd> ends) {
     }
 
     /** An end at which the log cannot have had its epoch, if it now has these records. */
-    Optional<LeaderEpochEnd> contradictedBy(Records records) {
+    Optional<LeaderEpochEnd> contradictedBy(InputBatch batch) {
+        Records records = batch.records();
         int epoch = records.leaderEpoch();
         for (LeaderEpochEnd end : ends) {
-            boolean beganBefore =
-                    epoch > end.leaderEpoch() && records.count() > 0 && records.offsets()[0] < end.offset();
+            boolean beganBefore = epoch > end.leaderEpoch() && batch.firstOffset() < end.offset();
             boolean lastedUntil =
                     epoch != Records.NO_EPOCH && epoch < end.leaderEpoch() && records.nextOffset() >= end.offset();
             if (beganBefore || lastedUntil) {

@@ -188,7 +188,7 @@ public final class JoinInput implements InputProgress, Frontier.Reader {
                 ("its join holds events until the table has caught up with them, and waits for partition %d of stage %s"
                                 + " (p%d). See what that partition waits for; the join then goes on by itself")
                         .formatted(
-                                topology.locate(slowest).index(),
+                                topology.ids().indexOf(slowest),
                                 topology.inputs().get(topology.stageOf(slowest)).stage(),
                                 slowest)));
     }

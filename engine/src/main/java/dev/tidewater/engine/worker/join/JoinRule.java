@@ -113,7 +113,7 @@ final class JoinRule {
         return millis < laterMillis
                 && laterMillis <= clock.nowMillis()
                 && !clock.precedesLeap(millis)
-                && !clock.hasLeapt();
+                && !clock.hasLeaptFar();
     }
 
     /** Whether Kafka did not have an event yet at a time that is longer after its timestamp than a sound sender takes. */

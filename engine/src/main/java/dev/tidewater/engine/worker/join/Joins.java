@@ -88,14 +88,9 @@ public final class Joins {
         return clock;
     }
 
-    /** Whether the job has a join, and every node understands what is sent for it. */
+    /** Whether the job has a join. */
     public boolean areAligned() {
-        return !involved.isEmpty() && topology.has(Feature.ALIGNED_JOINS);
-    }
-
-    /** Whether the job must process nothing yet; see {@link dev.tidewater.engine.protocol.JoinLevel}. */
-    public boolean awaitLevel() {
-        return !involved.isEmpty() && !areAligned();
+        return !involved.isEmpty();
     }
 
     /** Whether the job has a broadcast table, and its calls see that as of their own times. */

@@ -5,10 +5,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
@@ -37,7 +34,7 @@ public final class LocalSstFiles {
     private final Ports ports;
     private final String instance;
     private final Term term;
-    private final FeatureGate features;
+
     private final UploadPace uploadPace;
     private final DraftDisk disk;
     private final SstFiles files;
@@ -54,8 +51,8 @@ public final class LocalSstFiles {
     private boolean detachesSavepoint;
     private boolean closed;
 
-    public LocalSstFiles(Ports ports, Settings settings, String instance, Term term, FeatureGate features) {
-        this.features = features;
+    public LocalSstFiles(Ports ports, Settings settings, String instance, Term term) {
+
         this.ports = ports;
         this.instance = instance;
         this.term = term;
@@ -111,11 +108,6 @@ public final class LocalSstFiles {
         return SstName.parse(run.name())
                 .filter(name -> name.writer().equals(term) && name.number() >= number)
                 .isPresent();
-    }
-
-    /** In the densest form that the job's nodes can read. */
-    List<SstView> packed(List<SstView> layers) {
-        return features.has(Feature.PACKED_LAYERS) ? PackedLayers.of(layers) : layers;
     }
 
     long snapshotBytes() {
@@ -183,6 +175,11 @@ public final class LocalSstFiles {
         disk.write(name, position, bytes, bytes.length);
     }
 
+    /** The same, straight from the store. */
+    public void download(String name, SstFiles.Extent piece) throws IOException {
+        ports.store().download(name, piece.position(), piece.length(), disk);
+    }
+
     public long refusedWrites() {
         return disk.refusals();
     }
@@ -210,7 +207,7 @@ public final class LocalSstFiles {
     /** A name that nobody else uses. */
     public String newName(String owner) {
         SstName next = new SstName(owner, term, nextNumber++);
-        return features.has(Feature.SCATTERED_NAMES) ? next.scattered() : next.toString();
+        return next.scattered();
     }
 
     /** Deletes a file that only the calling task knows of. */
@@ -237,7 +234,7 @@ public final class LocalSstFiles {
 
     SstDraft draft(
             String owner, Collection<ColumnFamily> families, Tasks.Kind kind, Backoff backoff, BooleanSupplier wanted) {
-        files.filterEntries(features.has(Feature.ENTRY_FILTERS));
+
         long first = nextNumber;
         unsettled.add(first);
         List<SstDraft.File> drafts = new ArrayList<>();

@@ -39,6 +39,7 @@ public final class LsmMaintenance {
 
     /** A snapshot under way, of the commits after those of the one before it. */
     private static final class Flush {
+        final long firstCommit;
         final long throughCommit;
         final List<byte[]> sections;
         final Tasks.Kind kind;
@@ -47,7 +48,8 @@ public final class LsmMaintenance {
         @Nullable
         Runnable finish;
 
-        Flush(long throughCommit, List<byte[]> sections, Tasks.Kind kind) {
+        Flush(long firstCommit, long throughCommit, List<byte[]> sections, Tasks.Kind kind) {
+            this.firstCommit = firstCommit;
             this.throughCommit = throughCommit;
             this.sections = sections;
             this.kind = kind;
@@ -110,6 +112,7 @@ public final class LsmMaintenance {
         }
         localFiles
                 .draft(ColumnFamily.ofState(), kind, snapshotBackoff, () -> !frozen)
+                .writtenApartFromUploads()
                 .onWritten(runs -> {
                     if (!closed) {
                         lineage.inheritanceFolded(runs);
@@ -245,7 +248,8 @@ public final class LsmMaintenance {
         Tasks.Kind kind = urgent ? Tasks.Kind.RECOVERY : Tasks.Kind.UPKEEP;
         LocalBacklog.Spill oldest = lineage.spills().getLast();
         if (spills.isIntact(oldest)) {
-            Flush flush = new Flush(oldest.throughCommit(), List.of(), kind);
+            // It may repeat any of the commits that earlier snapshots have.
+            Flush flush = new Flush(0, oldest.throughCommit(), List.of(), kind);
             flushes.add(flush);
             // It is the only flush, and the next call begins it afresh.
             asFlush(localFiles.draftOf(oldest.files(), kind, snapshotBackoff, () -> !frozen), flush)
@@ -253,7 +257,7 @@ public final class LsmMaintenance {
                     .upload(oldest.runs());
         } else {
             Span span = lineage.parkedSpans().getFirst();
-            Flush flush = new Flush(span.lastCommit(), new ArrayList<>(), kind);
+            Flush flush = new Flush(span.firstCommit(), span.lastCommit(), new ArrayList<>(), kind);
             flushes.add(flush);
             journal.accept(span, sections -> {
                 flush.sections.addAll(sections);
@@ -331,14 +335,15 @@ public final class LsmMaintenance {
     }
 
     private boolean snapshot(long afterCommit, long throughCommit, Tasks.Kind kind) {
-        List<byte[]> sections = lineage.recent().stream()
+        List<RangeManifest.Change> changes = lineage.recent().stream()
                 .filter(change -> change.commit() > afterCommit && change.commit() <= throughCommit)
-                .map(RangeManifest.Change::groups)
                 .toList();
-        if (sections.isEmpty()) {
+        if (changes.isEmpty()) {
             return false;
         }
-        flushes.add(new Flush(throughCommit, sections, kind));
+        List<byte[]> sections =
+                changes.stream().map(RangeManifest.Change::groups).toList();
+        flushes.add(new Flush(changes.getFirst().commit(), throughCommit, sections, kind));
         write(flushes.getLast());
         return true;
     }
@@ -357,7 +362,7 @@ public final class LsmMaintenance {
     private SstDraft asFlush(SstDraft draft, Flush flush) {
         return draft.finishVia(finish -> finishInOrder(flush, finish)).onSaved(runs -> {
             counters.snapshots++;
-            lineage.snapshotSaved(runs, flush.throughCommit);
+            lineage.snapshotSaved(runs, flush.firstCommit, flush.throughCommit);
             if (!lineage.isLocal()) {
                 ports.witness().saw(CoverageMark.SNAPSHOT_OVER_REMOTE_RUNS);
             }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFile;
 import dev.tidewater.engine.storage.sst.SstView;
@@ -65,7 +66,7 @@ public final class ManifestRewrite {
                         source.layers(),
                         backoff,
                         () -> cancelled,
-                        pooled -> pooled.map(copies -> localFiles.packed(Stream.concat(folded.stream(), copies.stream())
+                        pooled -> pooled.map(copies -> PackedLayers.of(Stream.concat(folded.stream(), copies.stream())
                                         .toList()))
                                 .ifPresentOrElse(then, otherwise));
     }

@@ -4,6 +4,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.protocol.Admission;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.PackedLayers;
 import dev.tidewater.engine.storage.checkpoint.Span;
 import dev.tidewater.engine.storage.checkpoint.WayBack;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
@@ -15,7 +16,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +63,9 @@ public final class RangeManifest {
 
     /** While a working set is being saved: the layers that have been added since that began, and will lie above it. */
     private @Nullable List<SstView> aboveNextWorkingSet;
+
+    /** By a run's name, one of this epoch's commits before which it has no cell. It is 0 or absent if that is not known. */
+    private final Map<String, Long> firstCommits = new HashMap<>();
 
     private boolean goesBack;
 
@@ -198,6 +205,21 @@ public final class RangeManifest {
         return readableState;
     }
 
+    /** The same without the runs that hold only later commits of this epoch. */
+    public List<SstView> readableStateThrough(long commit) {
+        List<SstView> needed = new ArrayList<>(readableState.size());
+        for (SstView layer : readableState) {
+            if (firstCommitOf(layer) <= commit) {
+                needed.add(layer);
+            }
+        }
+        return needed;
+    }
+
+    private long firstCommitOf(SstView layer) {
+        return firstCommits.getOrDefault(layer.run().name(), 0L);
+    }
+
     /** Whether the disk has all of it that there is room for. */
     public boolean isLocal() {
         return isReadable() && readable.stream().allMatch(localFiles::isInPlace);
@@ -324,13 +346,15 @@ public final class RangeManifest {
         }
     }
 
-    void snapshotSaved(List<SstView> runs, long throughCommit) {
+    /** @param firstCommit the runs have no cell of an earlier one */
+    void snapshotSaved(List<SstView> runs, long firstCommit, long throughCommit) {
         park(throughCommit);
         backlog.dropThrough(throughCommit)
                 .forEach(saved -> wayBack.beforeSnapshot(layers, saved.span(), saved.bytes()));
         if (aboveNextWorkingSet != null) {
             aboveNextWorkingSet.addAll(runs);
         }
+        runs.forEach(layer -> firstCommits.put(layer.run().name(), firstCommit));
         update(folded, stack(runs, layers));
     }
 
@@ -369,13 +393,15 @@ public final class RangeManifest {
         if (aboveNextWorkingSet != null && isAboveNextWorkingSet(inputs.getLast())) {
             aboveNextWorkingSet.addAll(runs);
         }
+        long firstCommit = inputs.stream().mapToLong(this::firstCommitOf).min().orElse(0);
+        runs.forEach(layer -> firstCommits.put(layer.run().name(), firstCommit));
         update(folded, SstViews.replace(inputs, runs, layers));
     }
 
     private void update(@Nullable List<SstView> newFolded, List<SstView> newLayers) {
         List<SstView> before = readable;
         folded = newFolded;
-        layers = localFiles.packed(newLayers);
+        layers = PackedLayers.of(newLayers);
         byFamily = Stream.of(ColumnFamily.values())
                 .map(family -> newLayers.stream()
                         .filter(layer -> layer.run().family() == family)
@@ -386,6 +412,9 @@ public final class RangeManifest {
         readableState = readable.stream()
                 .filter(layer -> layer.run().family() != ColumnFamily.WORKING_SET)
                 .toList();
+        firstCommits
+                .keySet()
+                .retainAll(newLayers.stream().map(layer -> layer.run().name()).collect(Collectors.toSet()));
         readable.forEach(layer -> localFiles.hold(layer.run().name()));
         before.forEach(layer -> localFiles.release(layer.run().name()));
     }

@@ -39,6 +39,7 @@ final class SstDraft {
     private final DraftFiles files;
     private final Backoff backoff;
     private final BooleanSupplier wanted;
+    private Tasks.Kind kindOfWriting;
     private Runnable settle;
     private Consumer<List<SstView>> onWritten = _ -> {};
     private Consumer<List<SstView>> onSaved = _ -> {};
@@ -50,10 +51,17 @@ final class SstDraft {
     SstDraft(Ports ports, Tasks.Kind kind, DraftFiles files, Backoff backoff, BooleanSupplier wanted) {
         this.ports = ports;
         this.kind = kind;
+        this.kindOfWriting = kind;
         this.files = files;
         this.backoff = backoff;
         this.wanted = wanted;
         this.settle = files::release;
+    }
+
+    /** For runs that events wait for before they are saved, and that are written from memory. They then wait behind no upload. */
+    SstDraft writtenApartFromUploads() {
+        kindOfWriting = kind == Tasks.Kind.RECOVERY ? Tasks.Kind.LOCAL_WORK : kind;
+        return this;
     }
 
     SstDraft onWritten(Consumer<List<SstView>> action) {
@@ -100,7 +108,7 @@ final class SstDraft {
     }
 
     private void writeAndUpload(Tasks.Task<List<SstView>> writing) {
-        ports.tasks().submit(kind, writing, result -> {
+        ports.tasks().submit(kindOfWriting, writing, result -> {
             switch (result) {
                 case Result.Ok<List<SstView>>(List<SstView> layers) -> {
                     onWritten.accept(layers);

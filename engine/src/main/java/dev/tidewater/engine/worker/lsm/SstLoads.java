@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * read that turns out to need the store joins the queue for it.
  */
 public final class SstLoads {
-    /** Small, because a batch's reads follow one another, and a disk needs many at once to be quick. */
-    private static final int BATCH = 8;
+    /** A batch's reads are in flight together. Its answers also come together, which this many delay by about a millisecond. */
+    private static final int BATCH = 32;
 
     /** A load whose key lies this near that of the one before is likely to share its blocks, and does not count as a read. */
     private static final int NEAR_BYTES = 8 << 10;
@@ -123,6 +123,9 @@ public final class SstLoads {
         Arrays.sort(order);
         List<List<Page>> pages = new ArrayList<>(Collections.nCopies(loads.size(), List.of()));
         SstFiles.LoadBatch batch = files.newBatch();
+        if (loads.size() > 1) {
+            loads.forEach(load -> batch.announce(load.layers(), load.query()));
+        }
         for (long hashAndIndex : order) {
             Load load = loads.get((int) hashAndIndex);
             pages.set((int) hashAndIndex, batch.load(load.layers(), load.query()));

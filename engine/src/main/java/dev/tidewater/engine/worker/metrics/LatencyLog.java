@@ -46,7 +46,7 @@ public final class LatencyLog {
         this.termContext = termContext;
         this.transferBytesPerSecond = transferBytesPerSecond;
         this.loop = termContext.ports().loop();
-        this.sampler = new Sampler(loop, termContext.counters(), termContext.features());
+        this.sampler = new Sampler(loop, termContext.counters());
         this.startNanos = loop.nanos();
     }
 

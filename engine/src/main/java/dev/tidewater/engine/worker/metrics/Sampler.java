@@ -4,10 +4,9 @@ import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Histogram;
 import dev.tidewater.engine.protocol.TermCounters;
+import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.worker.input.InputBatch;
 import java.time.Duration;
@@ -36,7 +35,7 @@ public final class Sampler {
 
     private final Loop loop;
     private final TermCounters counters;
-    private final FeatureGate features;
+
     private final List<StageMeter> stages = new ArrayList<>();
     private final HotKeys hotKeys = new HotKeys();
 
@@ -65,8 +64,8 @@ public final class Sampler {
     private final Histogram latency = new Histogram();
     private final Histogram commitLatency = new Histogram();
 
-    Sampler(Loop loop, TermCounters counters, FeatureGate features) {
-        this.features = features;
+    Sampler(Loop loop, TermCounters counters) {
+
         this.loop = loop;
         this.counters = counters;
         this.periodStartNanos = loop.nanos();
@@ -159,7 +158,7 @@ public final class Sampler {
                 periodLatency.drain(),
                 hottest,
                 List.copyOf(periodRejects),
-                features.has(Feature.STAGE_VITALS) ? ofStages : List.of());
+                ofStages);
         latency.add(vitals.latency());
         setStride(vitals.eventsPerSecond() / SAMPLES_PER_PERIOD);
         // Nor may the calm after a burst wait out the burst's last gap.
@@ -177,6 +176,11 @@ public final class Sampler {
     /** Up to the end of the last period. */
     public Histogram.Counts latency() {
         return latency.counts();
+    }
+
+    /** Up to the end of the last period. */
+    public List<TermFigures.OfStage> stages() {
+        return stages.stream().map(StageMeter::inTerm).toList();
     }
 
     public Histogram.Counts commitLatency() {

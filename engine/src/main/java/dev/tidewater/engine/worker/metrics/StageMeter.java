@@ -1,6 +1,7 @@
 package dev.tidewater.engine.worker.metrics;
 
 import dev.tidewater.engine.protocol.Histogram;
+import dev.tidewater.engine.protocol.TermFigures;
 import dev.tidewater.engine.protocol.Vitals;
 import java.util.Optional;
 
@@ -10,6 +11,8 @@ public final class StageMeter {
     final Histogram latency = new Histogram();
 
     private final String stage;
+    private final Histogram earlierLatency = new Histogram();
+    private long earlierBusyNanos;
     private long events;
     private long busyNanos;
 
@@ -27,11 +30,18 @@ public final class StageMeter {
         return stage.equals(name);
     }
 
+    /** Of all the periods before this one. */
+    TermFigures.OfStage inTerm() {
+        return new TermFigures.OfStage(stage, earlierBusyNanos, earlierLatency.counts());
+    }
+
     /** Ends the period. Empty if the stage did nothing in it. */
     Optional<Vitals.OfStage> drain(double seconds) {
         Vitals.OfStage figures = new Vitals.OfStage(
                 stage, Math.round(events / seconds), Math.round(busyNanos / 1000.0 / seconds), latency.drain());
         boolean isIdle = events == 0 && busyNanos == 0 && figures.latency().total() == 0;
+        earlierLatency.add(figures.latency());
+        earlierBusyNanos += busyNanos;
         events = 0;
         busyNanos = 0;
         return isIdle ? Optional.empty() : Optional.of(figures);

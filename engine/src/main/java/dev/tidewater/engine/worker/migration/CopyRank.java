@@ -36,6 +36,11 @@ record CopyRank(Kind kind, long order) implements Comparable<CopyRank> {
         return awaited ? new CopyRank(Kind.AWAITED_FILES, rangeBytesLeft) : new CopyRank(Kind.FILES, -rangeBytesLeft);
     }
 
+    /** Whether events miss, or cannot be flushed, until such pieces have come. To hold those back would only add to a full loop's work. */
+    boolean isPressing() {
+        return kind.compareTo(Kind.READ_AHEAD) < 0;
+    }
+
     @Override
     public int compareTo(CopyRank other) {
         return ORDER.compare(this, other);

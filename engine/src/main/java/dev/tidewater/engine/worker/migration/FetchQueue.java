@@ -27,10 +27,11 @@ final class FetchQueue {
         }
     }
 
+    private final Kind briefs = new Kind(SMALL_BYTES);
     private final Kind lookups = new Kind(SMALL_BYTES);
     private final Kind boundedScans = new Kind(SMALL_BYTES);
     private final Kind scansToTheEnd = new Kind(FIRST_GUESS_OF_A_WHOLE_MAP);
-    private final List<Kind> kinds = List.of(lookups, boundedScans, scansToTheEnd);
+    private final List<Kind> kinds = List.of(briefs, lookups, boundedScans, scansToTheEnd);
 
     void add(RemoteMiss miss) {
         kindOf(miss).misses.add(miss);
@@ -51,7 +52,10 @@ final class FetchQueue {
     }
 
     boolean isEmpty() {
-        return lookups.misses.isEmpty() && boundedScans.misses.isEmpty() && scansToTheEnd.misses.isEmpty();
+        return briefs.misses.isEmpty()
+                && lookups.misses.isEmpty()
+                && boundedScans.misses.isEmpty()
+                && scansToTheEnd.misses.isEmpty();
     }
 
     List<RemoteMiss> open() {
@@ -60,7 +64,7 @@ final class FetchQueue {
     }
 
     long expectedBytes(RemoteMiss miss) {
-        return kindOf(miss).meanBytes;
+        return kindOf(miss).meanBytes + miss.touch.query().key().length;
     }
 
     void onAnswered(RemoteMiss miss, int bytes) {
@@ -69,6 +73,9 @@ final class FetchQueue {
     }
 
     private Kind kindOf(RemoteMiss miss) {
+        if (miss.wantsBrief) {
+            return briefs;
+        }
         PageQuery query = miss.touch.query();
         if (query.wantedBytes() <= SMALL_BYTES) {
             return lookups;

@@ -42,7 +42,7 @@ final class FetchWindow {
     }
 
     /** Whether a wait is longer than the distance to the source explains. */
-    boolean showsAQueue(long waitedNanos) {
+    private boolean showsAQueue(long waitedNanos) {
         return waitedNanos > 2 * quickestNanos + TOLERATED_NANOS;
     }
 }

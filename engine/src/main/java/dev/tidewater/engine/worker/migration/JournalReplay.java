@@ -4,6 +4,7 @@ import dev.tidewater.engine.journal.CommitSequence;
 import dev.tidewater.engine.journal.JournalRecord;
 import dev.tidewater.engine.journal.JournalRecord.Commit;
 import dev.tidewater.engine.journal.LogScan;
+import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
@@ -134,7 +135,8 @@ public final class JournalReplay {
                 isAmongParts |= record instanceof JournalRecord.Part;
                 commits.accept(record).ifPresent(commit -> {
                     isAmongParts = false;
-                    wants.removeIf(want -> take(want, commit));
+                    Map<Epoch, List<byte[]>> sections = sectionsByEpoch(commit);
+                    wants.removeIf(want -> take(want, commit.number(), sections));
                 });
                 return !wants.isEmpty();
             }
@@ -202,14 +204,22 @@ public final class JournalReplay {
         }
     }
 
-    /** Returns whether the span is complete. */
-    private static boolean take(Want want, Commit commit) {
-        if (commit.number() >= want.span().firstCommit()) {
-            commit.sections().stream()
-                    .filter(section -> section.epoch().equals(want.span().epoch()))
-                    .forEach(section -> want.add(section.groups()));
+    private static Map<Epoch, List<byte[]>> sectionsByEpoch(Commit commit) {
+        Map<Epoch, List<byte[]>> sections = new HashMap<>();
+        for (JournalRecord.Section section : commit.sections()) {
+            sections.computeIfAbsent(section.epoch(), _ -> new ArrayList<>(1)).add(section.groups());
         }
-        boolean complete = commit.number() == want.span().lastCommit();
+        return sections;
+    }
+
+    /** Returns whether the span is complete. */
+    private static boolean take(Want want, long commit, Map<Epoch, List<byte[]>> sections) {
+        if (commit >= want.span().firstCommit()) {
+            for (byte[] section : sections.getOrDefault(want.span().epoch(), List.of())) {
+                want.add(section);
+            }
+        }
+        boolean complete = commit == want.span().lastCommit();
         if (complete) {
             want.then().accept(want.sections());
         }

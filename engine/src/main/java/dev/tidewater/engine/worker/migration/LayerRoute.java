@@ -70,10 +70,10 @@ final class LayerRoute {
     void ask(Source source, Extent piece, boolean isAwaited, Runnable ended, Consumer<byte[]> then, Runnable again) {
         Asked asked = new Asked(source, relief.nowNanos(), again);
         unanswered.add(asked);
-        Request.ReadRun request = new Request.ReadRun(layer, piece.position(), piece.length(), isAwaited);
+        Request.ReadRun request =
+                new Request.ReadRun(layer, piece.position(), piece.length(), isAwaited, throttle.compressesFiles());
         sources.askInBulk(source, request, Response.Bytes.class, ended, answer -> {
             answer.flatMap(Response.Bytes::leavesInMillis).ifPresent(throttle::onSourceLeaving);
-            answer.filter(Response.Bytes::isBusy).ifPresent(_ -> relief.spare(source.address()));
             if (!unanswered.remove(asked)) {
                 return;
             }

@@ -4,7 +4,6 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
 import dev.tidewater.engine.protocol.Response;
@@ -32,11 +31,16 @@ public final class MigrationSource {
     /** An answer takes no more pages once it has this much. The new owner asks again for those that it left out. */
     private static final int MAX_ANSWER_BYTES = 4 << 20;
 
+    /** Packing or taking in so much of a working set takes about half a millisecond. */
+    static final int WORKING_SET_BYTES_PER_SLICE = 32 << 10;
+
     private static final int LARGEST_PIECE_BYTES = 16 << 20;
+    private static final byte[] NO_BYTES = {};
 
     private final MigrationContext context;
     private final Function<Epoch, Optional<RangeState>> closedEpochs;
     private long sendingFromMemoryUntilNanos = Long.MIN_VALUE;
+    private long endingMissesUntilNanos = Long.MIN_VALUE;
 
     /** @param closedEpochs finds an epoch only once its release counts, so that nothing uncommitted leaves */
     public MigrationSource(MigrationContext context, Function<Epoch, Optional<RangeState>> closedEpochs) {
@@ -49,12 +53,21 @@ public final class MigrationSource {
         return context.term().ports().loop().nanos() < sendingFromMemoryUntilNanos;
     }
 
+    /** Whether a new owner has lately asked for anything but files. Without this worker, each such miss would take the store's far longer time. */
+    public boolean isEndingMisses() {
+        return context.term().ports().loop().nanos() < endingMissesUntilNanos;
+    }
+
     public void serve(Request.OfSource request, Consumer<Response> reply) {
+        long untilNanos = context.term().ports().loop().nanos()
+                + context.term().settings().failureTimeout().toNanos();
+        if (!(request instanceof Request.ReadRun)) {
+            endingMissesUntilNanos = untilNanos;
+        }
         if (request instanceof Request.ReadSpan
                 || (request instanceof Request.ReadWorkingSet read
                         && !read.pass().equals(Optional.of(Pass.REST)))) {
-            sendingFromMemoryUntilNanos = context.term().ports().loop().nanos()
-                    + context.term().settings().failureTimeout().toNanos();
+            sendingFromMemoryUntilNanos = untilNanos;
         }
         MigrationThrottle throttle = context.throttle();
         switch (request) {
@@ -66,36 +79,63 @@ public final class MigrationSource {
                                 state.backend(),
                                 fetch.touches(),
                                 state.openFetches().add(reply)));
+            case Request.FetchBriefs fetch -> reply.accept(briefs(fetch));
             case Request.ReadSpan read ->
-                givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> sections(state, read));
+                givePiece(CopyRank.SPANS, read.span().epoch(), reply, state -> Optional.of(sections(state, read)));
             case Request.ReadWorkingSet read ->
                 givePiece(
                         partOf(read) == WorkingSetPart.REST ? CopyRank.READ_AHEAD : CopyRank.WORKING_SET,
                         read.epoch(),
                         reply,
-                        state -> workingSet(state, read));
+                        new WorkingSetPiece(read)::packMore);
             case Request.ReadRun read
             when !canGive(read) ->
                 reply.accept(
                         new Response.Declined("no copy of " + read.layer().run().name()));
             case Request.ReadRun read ->
-                throttle.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> readRun(read, reply));
+                throttle.answer(CopyRank.ofFiles(read.awaited(), 0), read.length(), () -> {
+                    readRun(read, reply);
+                    return false;
+                });
         }
     }
 
-    private void givePiece(CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Response> piece) {
+    /** @param nextSlice gives the piece once it is whole */
+    private void givePiece(
+            CopyRank rank, Epoch epoch, Consumer<Response> reply, Function<RangeState, Optional<Response>> nextSlice) {
         MigrationThrottle throttle = context.throttle();
-        Consumer<Response> charged = reply.andThen(given -> throttle.chargeFor(rank, given));
-        throttle.answer(
-                rank,
-                MigrationThrottle.UNKNOWN_BYTES,
-                () -> with(epoch, reply, state -> charged.accept(piece.apply(state))));
+        throttle.answer(rank, MigrationThrottle.UNKNOWN_BYTES, () -> {
+            Optional<Response> piece =
+                    closedEpochs.apply(epoch).map(nextSlice).orElseGet(() -> Optional.of(noCopyOf(epoch)));
+            piece.ifPresent(reply.andThen(given -> throttle.chargeFor(rank, given)));
+            return piece.isEmpty();
+        });
+    }
+
+    private static Response noCopyOf(Epoch epoch) {
+        return new Response.Declined("no frozen copy of " + epoch);
     }
 
     private void with(Epoch epoch, Consumer<Response> reply, Consumer<RangeState> action) {
-        closedEpochs
-                .apply(epoch)
-                .ifPresentOrElse(action, () -> reply.accept(new Response.Declined("no frozen copy of " + epoch)));
+        closedEpochs.apply(epoch).ifPresentOrElse(action, () -> reply.accept(noCopyOf(epoch)));
+    }
+
+    /** The keys of an epoch that it has no copy of get empty entries too. Their asker is declined when it fetches them. */
+    private Response briefs(Request.FetchBriefs fetch) {
+        List<PackedKey> briefs = new ArrayList<>();
+        int bytes = 0;
+        for (Request.KeysOfEpoch list : fetch.lists()) {
+            RangeState state = closedEpochs.apply(list.epoch()).orElse(null);
+            for (byte[] key : list.keys()) {
+                PackedKey brief = state == null || bytes >= MAX_ANSWER_BYTES
+                        ? null
+                        : state.backend().briefOf(key, WORKING_SET_BYTES_PER_KEY);
+                byte[] pages = brief == null ? NO_BYTES : brief.pages();
+                briefs.add(new PackedKey(NO_BYTES, pages));
+                bytes += pages.length;
+            }
+        }
+        return new Response.Pages(briefs);
     }
 
     private void fetch(StateBackend backend, List<Request.Touch> touches, Consumer<Response> reply) {
@@ -107,9 +147,7 @@ public final class MigrationSource {
                 bytes[0] += pages.pages().length;
                 answers.put(index, pages);
                 if (answers.size() == touches.size()) {
-                    Response.Pages all = new Response.Pages(List.copyOf(answers.values()));
-                    context.throttle().onMissesAnswered(all);
-                    reply.accept(all);
+                    reply.accept(new Response.Pages(List.copyOf(answers.values())));
                 }
             });
         }
@@ -153,17 +191,33 @@ public final class MigrationSource {
         return new Response.Sections(sections, Long.MAX_VALUE);
     }
 
-    private Response workingSet(RangeState state, Request.ReadWorkingSet read) {
-        List<PackedKey> keys = new ArrayList<>();
-        int next = state.backend()
-                .exportWorkingSet(
-                        read.slice(),
-                        Math.max(0, read.position()),
-                        context.term().settings().transferChunkBytes(),
-                        hash -> state.ancestry().isStillAsInAny(read.held(), hash) ? 0 : WORKING_SET_BYTES_PER_KEY,
-                        partOf(read),
-                        keys);
-        return new Response.WorkingSet(keys, next, state.workingSet().lacksKeys());
+    private final class WorkingSetPiece {
+        private final Request.ReadWorkingSet read;
+        private final List<PackedKey> keys = new ArrayList<>();
+        private int position;
+        private int bytesLeft = context.term().settings().transferChunkBytes();
+
+        WorkingSetPiece(Request.ReadWorkingSet read) {
+            this.read = read;
+            this.position = Math.max(0, read.position());
+        }
+
+        Optional<Response> packMore(RangeState state) {
+            int bytes = Math.min(bytesLeft, WORKING_SET_BYTES_PER_SLICE);
+            bytesLeft -= bytes;
+            position = state.backend()
+                    .exportWorkingSet(
+                            read.slice(),
+                            position,
+                            bytes,
+                            hash -> state.ancestry().isStillAsInAny(read.held(), hash) ? 0 : WORKING_SET_BYTES_PER_KEY,
+                            partOf(read),
+                            keys);
+            return position >= 0 && bytesLeft > 0
+                    ? Optional.empty()
+                    : Optional.of(new Response.WorkingSet(
+                            keys, position, state.workingSet().lacksKeys()));
+        }
     }
 
     private static WorkingSetPart partOf(Request.ReadWorkingSet read) {
@@ -179,22 +233,24 @@ public final class MigrationSource {
                 && context.term().localFiles().files().isLocal(read.layer());
     }
 
-    private boolean isBusy() {
-        return context.term().features().has(Feature.BUSY_SOURCES)
-                && context.throttle().isBusy();
-    }
-
     private void readRun(Request.ReadRun read, Consumer<Response> reply) {
         Ports ports = context.term().ports();
         ports.tasks()
                 .submit(
-                        Tasks.Kind.UPKEEP,
-                        () -> ports.disk().read(read.layer().run().name(), read.position(), read.length()),
+                        Tasks.Kind.COPY,
+                        () -> {
+                            String name = read.layer().run().name();
+                            byte[] bytes = ports.disk().read(name, read.position(), read.length());
+                            if (SstCopy.isHistory(read.layer(), context.term().settings())) {
+                                ports.disk().onCopied(name, read.position() + read.length());
+                            }
+                            return bytes;
+                        },
                         result -> reply.accept(
                                 switch (result) {
                                     case Result.Ok<byte[]>(byte[] bytes) ->
                                         new Response.Bytes(
-                                                bytes, context.throttle().leavesInMillis(), isBusy());
+                                                bytes, context.throttle().leavesInMillis());
                                     case Result.Failed<byte[]> failed -> new Response.Declined(failed.detail());
                                 }));
     }

@@ -3,7 +3,6 @@ package dev.tidewater.engine.worker.migration;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.storage.cell.PackedKey;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,11 +14,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * One node's budget for background transfer, sent and received together. Pieces take turns by {@link CopyRank}, at the
- * {@link TransferRate}. {@link #hurryLostWorkingSets} and {@link #giveOverdueAnswers} are the only exceptions.
+ * The one scheduler of a node's background transfer, sent and received together. Pieces take turns by {@link CopyRank}, and a turn needs three things:
  *
- * <p>A rate that is too high builds a queue for as long as it takes to notice. So a node also limits what it has asked for
- * and not received.
+ * <ul>
+ *   <li>time that events have left, which the {@link CopyBudget} counts;
+ *   <li>room on the link, at the {@link LinkRate};
+ *   <li>for a request, room among the bytes that have been asked for and not received, since a rate that is too high builds a queue before it is noticed.
+ * </ul>
+ *
+ * <p>{@link #hurryLostWorkingSets} and {@link #finishOverdueWork} are the only exceptions. A fixed {@code transfer-bytes-per-second} replaces the first two.
  */
 public final class MigrationThrottle {
     /**
@@ -41,16 +44,52 @@ public final class MigrationThrottle {
     /** A piece that takes longer is waiting at a source that yields, and must not keep other sources from being asked. */
     private static final long MAX_FLIGHT_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** One window in which events are short of time is a pause or a burst. */
-    private static final int SHORT_WINDOWS_WHEN_BUSY = 3;
+    private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** What a byte takes on other threads, whose time the loop cannot measure. This is the figure of two-core cloud machines. */
+    private static final double NANOS_PER_BYTE = 6;
+
+    /** The price where haste harms nobody, or the bytes are {@linkplain CopyRank#isPressing pressing}. */
+    private static final double MIN_NANOS_PER_BYTE = 1.5;
+
+    /** A loop that is less busy than this has so few events that the price falls in proportion. */
+    private static final double BUSY_SHARE_AT_FULL_PRICE = 0.25;
+
+    /** However large a move is, the price is low enough for a loop that is this idle to keep its pace. */
+    private static final double IDLE_SHARE_AT_PACE = 0.25;
+
+    /**
+     * A miss at the store takes as much processor time as the download of this much, and only the copy ends such misses. So each earns the copy
+     * these bytes. See journal/decisions/reading-the-store.md.
+     */
+    private static final long BYTES_PER_STORE_READ = 512 << 10;
+
+    /** A move's first seconds delay commits though the link is free. Briefs that it would hold back cross it anyway, in answers to misses. */
+    private static final double MIN_BRIEF_BYTES_PER_SECOND = 14 << 20;
+
+    private static final long LATE_FOR_STATE_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** A loop that is idle for less of its time is as good as full. */
+    private static final double RESERVED_IDLE_SHARE = 0.2;
+
+    private static final double AMPLE_IDLE_SHARE = 0.5;
+
+    /** Each takes some 40 µs of a core. */
+    private static final int MAX_PREFETCHES_PER_SECOND = 8_000;
+
+    /** Work for the loop that is done a little at a time. */
+    interface Slices {
+        /** Takes under a millisecond, and returns whether more is left. */
+        boolean doNext();
+    }
 
     /** @param rank as of the last tick */
     private record Turn(
-            CopyRank rank, Supplier<CopyRank> rankNow, long serial, long sinceNanos, int bytes, Runnable action) {
+            CopyRank rank, Supplier<CopyRank> rankNow, long serial, long sinceNanos, int bytes, Slices work) {
         static final Comparator<Turn> ORDER = Comparator.comparing(Turn::rank).thenComparingLong(Turn::serial);
 
         Turn rankedAgain() {
-            return new Turn(rankNow.get(), rankNow, serial, sinceNanos, bytes, action);
+            return new Turn(rankNow.get(), rankNow, serial, sinceNanos, bytes, work);
         }
     }
 
@@ -65,56 +104,60 @@ public final class MigrationThrottle {
     private final Settings settings;
     private final MovePace pace;
     private final CommitDelay commits = new CommitDelay();
-    private final TransferRate rate;
+    private final LinkRate link = new LinkRate(commits);
+    private final CopyBudget budget;
     private final SourceRelief relief;
+    private final WireCost wire;
 
     /** Apart from the asks, or two nodes that asked each other for all that they may would never answer. */
     private final PriorityQueue<Turn> answers = new PriorityQueue<>(Turn.ORDER);
 
     private final PriorityQueue<Turn> asks = new PriorityQueue<>(Turn.ORDER);
+
+    /** Work that has begun, or whose bytes have come. It needs no link, and goes first. */
+    private final PriorityQueue<Turn> begun = new PriorityQueue<>(Turn.ORDER);
+
     private final Map<Long, Flight> flights = new HashMap<>();
-    private LoadWindow window;
     private long nextSerial;
     private long bytesLeft;
     private long storeReads;
     private long prefetchTurns;
-    private int shortWindows;
+    private long earnedBytes;
     private boolean scheduled;
+    private long latestTimer;
     private long freeAtNanos;
     private long hurryUntilNanos;
     private long recentBytesPerSecond;
+    private double idleShare = 1;
+    private long windowStartNanos;
+    private long idleAtWindowStartNanos;
+    private long windowBytes;
+    private long windowStoreReads;
+    private boolean wasAwaitedInWindow;
     private Optional<Long> leavesAtNanos = Optional.empty();
 
     MigrationThrottle(Loop loop, Settings settings) {
         this.loop = loop;
         this.settings = settings;
         this.pace = new MovePace(settings);
-        this.rate = new TransferRate(settings, pace, commits);
-        this.window = new LoadWindow(loop);
+        this.budget = new CopyBudget(loop);
+        this.windowStartNanos = loop.nanos();
+        this.idleAtWindowStartNanos = loop.idleNanos();
         this.freeAtNanos = loop.nanos();
         this.hurryUntilNanos = loop.nanos();
         this.relief = new SourceRelief(freeAtNanos);
+        this.wire = new WireCost(loop, freeAtNanos);
     }
 
     public void onCommit(long latencyNanos) {
         commits.onCommit(latencyNanos);
     }
 
-    /** Hears how long ago a range's next event was read. */
-    public void onEventWaiting(long ageNanos) {
-        window.onEventWaiting(ageNanos);
-    }
-
-    /** Hears how many reads have gone to the store so far. */
+    /** Hears in each tick how many reads have gone to the store so far. */
     public void onStoreReads(long total) {
-        window.onStoreReads(total - storeReads);
+        windowStoreReads += total - storeReads;
+        earnedBytes = (total - storeReads) * BYTES_PER_STORE_READ;
         storeReads = total;
-    }
-
-    /** Hears of an answer to this node's misses, and whether they had stood in a queue that the copy shares. */
-    void onFetched(Response.Pages answer, boolean wasQueued) {
-        onMissesAnswered(answer);
-        window.onFetchEnded(wasQueued);
     }
 
     SourceRelief relief() {
@@ -123,22 +166,16 @@ public final class MigrationThrottle {
 
     /** In a move's first seconds files are in no hurry, and a new owner has no time for a store's client. A fixed rate is meant to be kept to. */
     boolean maySpareSources() {
-        return settings.transferBytesPerSecond() == 0 && pace.wanted() > 0;
+        return !hasFixedRate() && pace.wanted() > 0;
     }
 
     boolean isBehindItsPace() {
         return pace.isBehind();
     }
 
-    /** Whether this node's own events have been short of time for more than a moment. */
-    boolean isBusy() {
-        return shortWindows >= SHORT_WINDOWS_WHEN_BUSY;
-    }
-
-    /** Hears of an answer to misses, whether this node gives it or gets it. */
-    void onMissesAnswered(Response.Pages answer) {
-        window.onMisses(PackedKey.bytesOf(answer.packedKeys())
-                + (long) TransferRate.BYTES_PER_MISS * answer.packedKeys().size());
+    /** Only where the link is narrow or dear. A fixed rate counts them as they lie, and is often set to spare a link. */
+    public boolean compressesFiles() {
+        return hasFixedRate() || link.isNarrow() || wire.isDear();
     }
 
     /** Says that this node exits after so long, whatever it has yet to send. */
@@ -148,12 +185,12 @@ public final class MigrationThrottle {
 
     /** Whether the loop has lately been idle for at least half of the time. */
     public boolean hasTimeToSpare() {
-        return rate.hasTimeToSpare();
+        return idleShare >= AMPLE_IDLE_SHARE;
     }
 
     /** Whether a move's first seconds leave no time for work that can wait, such as merges. */
     public boolean isPressed() {
-        return pace.isInGrace(loop.nanos()) && !rate.hasTimeToSpare();
+        return pace.isInGrace(loop.nanos()) && !hasTimeToSpare();
     }
 
     /**
@@ -166,21 +203,38 @@ public final class MigrationThrottle {
         long nowNanos = loop.nanos();
         pace.update(bytesToMove, nowNanos);
         relief.tick(nowNanos);
-        if (window.isOver()) {
-            if (!commits.windowHasCommit() && commitInFlightNanos >= window.nanos()) {
-                commits.onCommit(commitInFlightNanos);
-            }
-            recentBytesPerSecond = (long) window.bytesPerSecond();
-            shortWindows = window.areEventsShortOfTime() ? shortWindows + 1 : 0;
-            rate.endWindow(window, !asks.isEmpty() || !answers.isEmpty());
-            window = new LoadWindow(loop);
+        wire.tick(nowNanos);
+        if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+            endWindow(nowNanos, commitInFlightNanos);
         }
         flights.values().removeIf(flight -> loop.nanos() - flight.sinceNanos() > MAX_FLIGHT_NANOS);
-        prefetchTurns = Math.ceilDiv(
-                rate.prefetchesPerSecond() * settings.tickInterval().toNanos(), 1_000_000_000);
+        double spareShare = Math.max(0, idleShare - RESERVED_IDLE_SHARE) / (1 - RESERVED_IDLE_SHARE);
+        prefetchTurns = Math.round(
+                spareShare * MAX_PREFETCHES_PER_SECOND * settings.tickInterval().toNanos() / 1e9);
         rankAgain();
-        giveOverdueAnswers();
-        scheduleTurn();
+        finishOverdueWork();
+        scheduleTurn(0);
+    }
+
+    private void endWindow(long nowNanos, long commitInFlightNanos) {
+        long nanos = nowNanos - windowStartNanos;
+        if (!commits.windowHasCommit() && commitInFlightNanos >= nanos) {
+            commits.onCommit(commitInFlightNanos);
+        }
+        long idleNanos = loop.idleNanos();
+        idleShare = (idleShare + Math.min(1, (double) (idleNanos - idleAtWindowStartNanos) / nanos)) / 2;
+        recentBytesPerSecond = (long) (windowBytes * 1e9 / nanos);
+        if (!pace.isMoving() && asks.isEmpty() && answers.isEmpty() && windowBytes == 0) {
+            link.rest();
+        } else {
+            double earned = 1e9 * windowStoreReads * BYTES_PER_STORE_READ / nanos;
+            link.adjust((double) recentBytesPerSecond, Math.max(pace.wanted(), earned), wasAwaitedInWindow);
+        }
+        windowStartNanos = nowNanos;
+        idleAtWindowStartNanos = idleNanos;
+        windowBytes = 0;
+        windowStoreReads = 0;
+        wasAwaitedInWindow = false;
     }
 
     public long recentBytesPerSecond() {
@@ -197,7 +251,7 @@ public final class MigrationThrottle {
 
     /** Whether an event of this age that waits for a miss is late for that reason, and not because the loop is full. */
     boolean isLateForState(long ageNanos) {
-        return window.isLateForState(ageNanos);
+        return ageNanos >= LATE_FOR_STATE_NANOS && idleShare >= RESERVED_IDLE_SHARE;
     }
 
     Optional<Long> leavesInMillis() {
@@ -215,18 +269,24 @@ public final class MigrationThrottle {
 
     /** Whether all that is left would cost less than these misses at the store, of which each takes two reads or more. */
     boolean isCheaperToCopy(int misses) {
-        return settings.transferBytesPerSecond() == 0
-                && bytesLeft > 0
-                && bytesLeft <= 2 * TransferRate.BYTES_PER_STORE_READ * misses;
+        return !hasFixedRate() && bytesLeft > 0 && bytesLeft <= 2 * BYTES_PER_STORE_READ * misses;
     }
 
     boolean isUnpaced(CopyRank rank) {
         return rank.kind() == CopyRank.Kind.LOST_WORKING_SET && loop.nanos() < hurryUntilNanos;
     }
 
-    void answer(CopyRank rank, int bytes, Runnable action) {
-        answers.add(new Turn(rank, () -> rank, nextSerial++, loop.nanos(), bytes, action));
-        scheduleTurn();
+    void answer(CopyRank rank, int bytes, Slices work) {
+        answers.add(new Turn(rank, () -> rank, nextSerial++, loop.nanos(), bytes, work));
+        scheduleTurn(0);
+    }
+
+    /** Takes in a piece that has come. */
+    void absorb(CopyRank rank, Slices work) {
+        begun.add(new Turn(rank, () -> rank, nextSerial++, loop.nanos(), 0, work));
+        // The turn that is scheduled may be waiting for the link.
+        scheduled = false;
+        scheduleTurn(0);
     }
 
     /** @param rank can change while the piece waits, as when its source is lost or events begin to wait for it */
@@ -236,10 +296,11 @@ public final class MigrationThrottle {
             flights.put(serial, new Flight(rank.get(), loop.nanos(), bytes == UNKNOWN_BYTES ? usualBytes() : bytes));
             ask.send(() -> {
                 flights.remove(serial);
-                scheduleTurn();
+                scheduleTurn(0);
             });
+            return false;
         }));
-        scheduleTurn();
+        scheduleTurn(0);
     }
 
     void chargeFor(CopyRank rank, Response piece) {
@@ -250,8 +311,6 @@ public final class MigrationThrottle {
                         span.sections().stream()
                                 .mapToInt(section -> section.length)
                                 .sum();
-                    // Each piece but the last has cost a chunk's work, even if its search found few keys.
-                    case Response.WorkingSet keys when keys.nextPosition() >= 0 -> usualBytes();
                     case Response.WorkingSet keys ->
                         keys.packedKeys().stream()
                                 .mapToInt(key -> key.key().length + key.pages().length)
@@ -262,7 +321,7 @@ public final class MigrationThrottle {
 
     private void enqueue(Turn ask) {
         if (isUnpaced(ask.rank())) {
-            loop.schedule(0, ask.action());
+            loop.schedule(0, () -> finish(ask));
         } else {
             asks.add(ask);
         }
@@ -274,14 +333,35 @@ public final class MigrationThrottle {
         waiting.forEach(turn -> enqueue(turn.rankedAgain()));
     }
 
-    private void scheduleTurn() {
+    private boolean hasFixedRate() {
+        return settings.transferBytesPerSecond() > 0;
+    }
+
+    private double bytesPerSecond() {
+        return hasFixedRate() ? (double) settings.transferBytesPerSecond() : link.bytesPerSecond();
+    }
+
+    private double bytesPerSecondOf(CopyRank rank) {
+        boolean isBrief = rank.equals(CopyRank.WORKING_SET) && !hasFixedRate();
+        return isBrief ? Math.max(bytesPerSecond(), MIN_BRIEF_BYTES_PER_SECOND) : bytesPerSecond();
+    }
+
+    private void scheduleTurn(long delayNanos) {
         if (!scheduled && !nextQueue().isEmpty()) {
             scheduled = true;
-            loop.schedule(Math.max(0, freeAtNanos - loop.nanos()), this::takeTurn);
+            long timer = ++latestTimer;
+            loop.schedule(delayNanos, () -> {
+                if (timer == latestTimer) {
+                    takeTurns();
+                }
+            });
         }
     }
 
     private PriorityQueue<Turn> nextQueue() {
+        if (!begun.isEmpty()) {
+            return begun;
+        }
         boolean mayAsk = !asks.isEmpty() && mayJoinFlights(asks.element().rank());
         return mayAsk && (answers.isEmpty() || Turn.ORDER.compare(asks.element(), answers.element()) < 0)
                 ? asks
@@ -295,45 +375,87 @@ public final class MigrationThrottle {
                 && flights.values().stream().anyMatch(flight -> flight.rank().equals(CopyRank.WORKING_SET))) {
             return false;
         }
-        double dueBytesPerSecond = rank.equals(CopyRank.WORKING_SET)
-                ? rate.bytesPerSecondOf(rank)
-                : Math.min(rate.bytesPerSecond(), pace.wanted());
+        double dueBytesPerSecond =
+                rank.equals(CopyRank.WORKING_SET) ? bytesPerSecondOf(rank) : Math.min(bytesPerSecond(), pace.wanted());
         long bytes = flights.values().stream().mapToLong(Flight::bytes).sum();
         return bytes < (long) MIN_PIECES_IN_FLIGHT * usualBytes()
-                || bytes < SECONDS_IN_FLIGHT * rate.bytesPerSecond()
+                || bytes < SECONDS_IN_FLIGHT * bytesPerSecond()
                 || bytes < SECONDS_IN_FLIGHT_AT_PACE * dueBytesPerSecond;
     }
 
-    private void takeTurn() {
-        Turn turn = nextQueue().poll();
-        if (turn != null) {
-            take(turn);
+    /** A full loop comes here only once in a step of its events, so this takes as many slices as the budget has time for. */
+    private void takeTurns() {
+        long endNanos = loop.nanos() + CopyBudget.MAX_BALANCE_NANOS;
+        long waitNanos = 0;
+        while (!nextQueue().isEmpty()) {
+            waitNanos = nanosToWait(nextQueue().element().rank());
+            if (waitNanos > 0) {
+                break;
+            }
+            take(nextQueue().remove());
+            if (loop.nanos() >= endNanos) {
+                break;
+            }
         }
         scheduled = false;
-        scheduleTurn();
+        scheduleTurn(waitNanos);
     }
 
     private void take(Turn turn) {
-        charge(turn.rank(), turn.bytes());
-        if (turn.rank().kind() == CopyRank.Kind.AWAITED_FILES) {
-            window.onCopyAwaited();
+        long cpuBeforeNanos = loop.cpuNanos();
+        if (turn.bytes() > 0) {
+            charge(turn.rank(), turn.bytes());
         }
-        turn.action().run();
+        if (turn.work().doNext()) {
+            begun.add(new Turn(turn.rank(), turn.rankNow(), turn.serial(), turn.sinceNanos(), 0, turn.work()));
+        }
+        budget.spend(loop.cpuNanos() - cpuBeforeNanos);
+    }
+
+    /** What is left of a move with no files has no pace to fall behind, and must end all the same. */
+    private long nanosToWait(CopyRank rank) {
+        long forLinkNanos = begun.isEmpty() ? freeAtNanos - loop.nanos() : 0;
+        long forTimeNanos = budget.nanosToWait(rank.isPressing() || pace.isBehind() || !pace.isMoving());
+        return Math.max(forLinkNanos, hasFixedRate() || earnedBytes > 0 ? 0 : forTimeNanos);
     }
 
     private void charge(CopyRank rank, int bytes) {
-        freeAtNanos =
-                Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / rate.bytesPerSecondOf(rank));
-        window.onTransferred(bytes);
+        freeAtNanos = Math.max(freeAtNanos, loop.nanos() - BURST_NANOS) + (long) (bytes * 1e9 / bytesPerSecondOf(rank));
+        windowBytes += bytes;
+        wire.onCopied(bytes, compressesFiles());
+        wasAwaitedInWindow |=
+                rank.kind() == CopyRank.Kind.AWAITED_FILES || rank.kind() == CopyRank.Kind.LOST_WORKING_SET;
+        if (earnedBytes > 0) {
+            earnedBytes -= bytes;
+        } else if (!hasFixedRate()) {
+            budget.spend((long) (bytes * (rank.isPressing() ? MIN_NANOS_PER_BYTE : nanosPerByte())));
+        }
+    }
+
+    private double nanosPerByte() {
+        double usual = NANOS_PER_BYTE * Math.min(1, (1 - idleShare) / BUSY_SHARE_AT_FULL_PRICE);
+        return Math.max(MIN_NANOS_PER_BYTE, Math.min(usual, IDLE_SHARE_AT_PACE * 1e9 / pace.wanted()));
     }
 
     /** An asker that waited any longer would take this node for dead, and send even its misses to the store. */
-    private void giveOverdueAnswers() {
+    private void finishOverdueWork() {
         long askedByNanos = loop.nanos() - PreviousOwners.bulkTimeout(settings).toNanos() / 2;
-        List<Turn> overdue = answers.stream()
-                .filter(turn -> turn.sinceNanos() <= askedByNanos)
-                .toList();
-        answers.removeAll(overdue);
-        overdue.forEach(this::take);
+        for (PriorityQueue<Turn> queue : List.of(begun, answers)) {
+            List<Turn> overdue = queue.stream()
+                    .filter(turn -> turn.sinceNanos() <= askedByNanos)
+                    .toList();
+            queue.removeAll(overdue);
+            overdue.forEach(turn -> {
+                charge(turn.rank(), turn.bytes());
+                finish(turn);
+            });
+        }
+    }
+
+    private static void finish(Turn turn) {
+        boolean isMoreLeft = true;
+        while (isMoreLeft) {
+            isMoreLeft = turn.work().doNext();
+        }
     }
 }

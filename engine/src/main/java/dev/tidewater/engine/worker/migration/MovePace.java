@@ -16,10 +16,7 @@ final class MovePace {
     private long startNanos;
     private long moveBytes;
     private double wanted;
-    private double required;
-    private double overdue;
     private boolean isBehind;
-    private boolean wouldEndLate;
     private boolean sourceLeaves;
     private long sourceLeavesAtNanos;
 
@@ -41,24 +38,9 @@ final class MovePace {
         return wanted;
     }
 
-    /** In bytes a second. It outranks events, and is 0 unless a source is about to exit. */
-    double required() {
-        return required;
-    }
-
-    /** In bytes a second. It is 0 until the deadline has passed, and then the move's even pace. */
-    double overdue() {
-        return overdue;
-    }
-
-    /** Whether more is left than an even pace would have left. */
+    /** Whether more is left than an even pace would have left. A source is told of no progress until a range has landed, so it always thinks so. */
     boolean isBehind() {
         return isBehind;
-    }
-
-    /** Whether an even pace from now on would miss the deadline. A source is told of no progress until a range has landed, and cannot say. */
-    boolean wouldEndLate() {
-        return wouldEndLate;
     }
 
     void onSourceLeaving(long atNanos) {
@@ -69,31 +51,26 @@ final class MovePace {
     void update(long bytesLeft, long nowNanos) {
         startNanos = isMoving() ? startNanos : nowNanos;
         sourceLeaves &= bytesLeft > 0 && nowNanos < sourceLeavesAtNanos;
-        required = 0;
         isBehind = false;
-        wouldEndLate = false;
-        overdue = 0;
         if (bytesLeft == 0) {
             moveBytes = 0;
             wanted = 0;
             return;
         }
         moveBytes = Math.max(moveBytes, bytesLeft);
-        overdue = nowNanos - startNanos > deadlineNanos ? 1e9 * moveBytes / deadlineNanos : 0;
+        double even = Math.max(HARMLESS_BYTES_PER_SECOND, 1e9 * moveBytes / (deadlineNanos - 2 * graceNanos()));
         double most = Math.max(HARMLESS_BYTES_PER_SECOND, MAX_CATCH_UP * 1e9 * moveBytes / deadlineNanos);
         if (!isInGrace(nowNanos)) {
             // It aims a little early, and never slows down again, or the last bytes would crawl.
             long nanosLeft = Math.max(1, startNanos + deadlineNanos - graceNanos() - nowNanos);
             wanted = Math.max(wanted, Math.min(most, bytesLeft * 1e9 / nanosLeft));
-            double nanosAtEvenPace = (double) bytesLeft / moveBytes * (deadlineNanos - 2 * graceNanos());
-            isBehind = nanosAtEvenPace > nanosLeft;
-            wouldEndLate = bytesLeft < moveBytes && nowNanos - startNanos + nanosAtEvenPace > deadlineNanos;
+            isBehind = moveBytes - bytesLeft < even * (nowNanos - startNanos - graceNanos()) / 1e9;
         }
         if (sourceLeaves) {
             double needed = bytesLeft * 1e9 / (sourceLeavesAtNanos - nowNanos);
             wanted = Math.max(wanted, needed);
             // Events are not held up for a deadline that would be missed anyway. The store has the rest.
-            required = needed <= most ? needed : 0;
+            isBehind |= needed > even && needed <= most;
         } else {
             wanted = Math.min(wanted, most);
         }

@@ -11,11 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
  * Pulls the pages that events are waiting for from earlier owners. Misses that come close together share a message, and those
- * that the {@link FetchWindow} has no room for wait here.
+ * that the {@link FetchWindow} has no room for wait here. Those that only want a key's brief share theirs with other ranges ({@link BriefRequests}).
  *
  * <p>A miss stays here until it is answered. If its source hesitates or fails, {@link HedgedReads} also reads it from the runs, and
  * the first answer counts. A source that recovers is asked again for all that is still open.
@@ -27,7 +28,7 @@ final class OnDemandFetcher {
     private static final int BYTES_PER_MESSAGE = 128 << 10;
 
     /** A message costs both ends as much as dozens of queries do. A miss after a quiet time still goes at once. */
-    private static final long NANOS_BETWEEN_MESSAGES = 2_000_000;
+    static final long NANOS_BETWEEN_MESSAGES = 2_000_000;
 
     private static final class Batch {
         final List<RemoteMiss> misses = new ArrayList<>();
@@ -55,6 +56,10 @@ final class OnDemandFetcher {
         this.sourceOfHash = sourceOfHash;
         this.hedges = new HedgedReads(loop, context.term().ports().witness(), unsent);
         this.nextSendNanos = loop.nanos();
+    }
+
+    static boolean fillsAMessage(int misses, long expectedBytes) {
+        return misses >= MAX_QUERIES || expectedBytes >= BYTES_PER_MESSAGE;
     }
 
     void fetch(RemoteMiss miss) {
@@ -98,7 +103,8 @@ final class OnDemandFetcher {
 
     private void sendWhatFits() {
         isSendDue = false;
-        Map<Source, Batch> batches = new LinkedHashMap<>();
+        Map<Source, Batch> ofBriefs = new LinkedHashMap<>();
+        Map<Source, Batch> ofPages = new LinkedHashMap<>();
         while (window.hasRoom()) {
             RemoteMiss miss = unsent.poll();
             if (miss == null) {
@@ -110,16 +116,18 @@ final class OnDemandFetcher {
                 hedges.readNow(miss);
                 continue;
             }
+            Map<Source, Batch> batches = miss.wantsBrief ? ofBriefs : ofPages;
             Batch batch = batches.computeIfAbsent(source.get(), _ -> new Batch());
             batch.misses.add(miss);
             batch.expectedBytes += unsent.expectedBytes(miss);
             window.onAsked(unsent.expectedBytes(miss));
-            if (batch.misses.size() == MAX_QUERIES || batch.expectedBytes >= BYTES_PER_MESSAGE) {
+            if (fillsAMessage(batch.misses.size(), batch.expectedBytes)) {
                 send(source.get(), batch);
                 batches.remove(source.get());
             }
         }
-        batches.forEach(this::send);
+        ofBriefs.forEach(this::send);
+        ofPages.forEach(this::send);
         if (!unsent.isEmpty()) {
             hedges.onHeldBack();
         }
@@ -128,13 +136,10 @@ final class OnDemandFetcher {
     private void send(Source source, Batch batch) {
         List<RemoteMiss> misses = batch.misses;
         long sentNanos = loop.nanos();
-        nextSendNanos = sentNanos + NANOS_BETWEEN_MESSAGES;
         misses.forEach(hedges::watch);
-        Request.Fetch request = new Request.Fetch(
-                source.epoch(), misses.stream().map(miss -> miss.touch).toList());
-        sources.askUrgently(source, request, Response.Pages.class, answer -> {
+        Consumer<Optional<Response.Pages>> onEnded = answer -> {
             if (answer.isPresent() && answer.get().packedKeys().size() == misses.size()) {
-                onAnswered(source, batch, answer.get(), loop.nanos() - sentNanos);
+                onAnswered(batch, answer.get(), loop.nanos() - sentNanos);
             } else {
                 context.term().ports().witness().saw(CoverageMark.FETCH_FELL_BACK_TO_TWIN);
                 sources.avoid(source);
@@ -142,25 +147,31 @@ final class OnDemandFetcher {
             }
             window.onEnded(batch.expectedBytes);
             sendSoon();
-        });
+        };
+        if (misses.getFirst().wantsBrief) {
+            List<byte[]> keys = new ArrayList<>(misses.size());
+            for (RemoteMiss miss : misses) {
+                keys.add(miss.touch.query().key());
+            }
+            sources.askForBriefs(source, keys, batch.expectedBytes, onEnded);
+        } else {
+            nextSendNanos = sentNanos + NANOS_BETWEEN_MESSAGES;
+            Request.Fetch request = new Request.Fetch(
+                    source.epoch(), misses.stream().map(miss -> miss.touch).toList());
+            sources.askUrgently(source, request, Response.Pages.class, onEnded);
+        }
     }
 
-    private void onAnswered(Source source, Batch batch, Response.Pages answer, long tookNanos) {
+    private void onAnswered(Batch batch, Response.Pages answer, long tookNanos) {
         hedges.onAnsweredAfter(tookNanos);
         window.onAnswered(batch.expectedBytes, tookNanos);
-        long waitedNanos = loop.nanos() - batch.misses.getLast().sinceNanos;
-        boolean wasQueued = window.showsAQueue(waitedNanos);
-        MigrationThrottle throttle = context.throttle();
-        throttle.relief().onFetched(source.address(), wasQueued);
-        boolean sendsFiles = !(throttle.maySpareSources() && throttle.relief().isSpared(source.address()));
-        throttle.onFetched(answer, wasQueued && sendsFiles);
         for (int i = 0; i < batch.misses.size(); i++) {
             take(batch.misses.get(i), answer.packedKeys().get(i));
         }
     }
 
     private void take(RemoteMiss miss, PackedKey answer) {
-        if (answer.pages().length > 0) {
+        if (answer.pages().length > 0 || miss.wantsBrief) {
             unsent.onAnswered(miss, answer.pages().length);
             miss.answer(answer.unpack());
         } else {

@@ -139,7 +139,7 @@ final class PreviousOwners {
                             context.term().instance(),
                             ping,
                             Response.Ready.class,
-                            urgentTimeout(),
+                            urgentTimeout(context.term().settings()),
                             result -> {
                                 switch (result) {
                                     case Result.Ok<Response.Ready> _ -> onPingAnswered(source);
@@ -163,8 +163,8 @@ final class PreviousOwners {
         return context.term().ports().loop().nanos() + time.toNanos();
     }
 
-    private Duration urgentTimeout() {
-        return context.term().settings().failureTimeout().dividedBy(2);
+    static Duration urgentTimeout(Settings settings) {
+        return settings.failureTimeout().dividedBy(2);
     }
 
     /**
@@ -210,7 +210,12 @@ final class PreviousOwners {
 
     <T extends Response> void askUrgently(
             Source source, Request.OfSource request, Class<T> answer, Consumer<Optional<T>> then) {
-        ask(source, request, answer, urgentTimeout(), () -> {}, then);
+        ask(source, request, answer, urgentTimeout(context.term().settings()), () -> {}, then);
+    }
+
+    void askForBriefs(Source source, List<byte[]> keys, long expectedBytes, Consumer<Optional<Response.Pages>> then) {
+        Request.KeysOfEpoch list = new Request.KeysOfEpoch(source.epoch(), keys);
+        context.briefs().ask(source.address(), list, expectedBytes, result -> onResult(source, result, then));
     }
 
     private <T extends Response> void ask(
@@ -224,18 +229,22 @@ final class PreviousOwners {
                 .exchange()
                 .call(source.address(), context.term().instance(), request, answer, timeout, result -> {
                     ended.run();
-                    if (closed) {
-                        return;
-                    }
-                    switch (result) {
-                        case Result.Ok<T>(T response) -> then.accept(Optional.of(response));
-                        case Result.Failed<T> failed -> {
-                            if (failed.fault() == Result.Fault.UNAVAILABLE) {
-                                doubt(source);
-                            }
-                            then.accept(Optional.empty());
-                        }
-                    }
+                    onResult(source, result, then);
                 });
+    }
+
+    private <T extends Response> void onResult(Source source, Result<T> result, Consumer<Optional<T>> then) {
+        if (closed) {
+            return;
+        }
+        switch (result) {
+            case Result.Ok<T>(T response) -> then.accept(Optional.of(response));
+            case Result.Failed<T> failed -> {
+                if (failed.fault() == Result.Fault.UNAVAILABLE) {
+                    doubt(source);
+                }
+                then.accept(Optional.empty());
+            }
+        }
     }
 }

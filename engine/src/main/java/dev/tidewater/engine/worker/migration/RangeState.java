@@ -7,6 +7,7 @@ import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Ancestor;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.problem.KafkaProblem;
@@ -41,7 +42,41 @@ public final class RangeState {
         @Override
         public void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then) {
             loadedKeys += firstTouch ? 1 : 0;
-            RangeState.this.load(query, hash, firstTouch, then);
+            RangeState.this.load(query, hash, firstTouch, false, then);
+        }
+
+        @Override
+        public List<Page> loadAtOnce(PageQuery query, int hash, boolean firstTouch) {
+            if (!lineage.isReadable() || !isAtHand(hash)) {
+                return List.of();
+            }
+            List<Page> pages = context.term().localFiles().files().loadAtOnce(layersForGapsOf(query.key()), query);
+            if (!pages.isEmpty()) {
+                loadedKeys += firstTouch ? 1 : 0;
+                context.term().counters().misses++;
+                context.term().ports().witness().saw(CoverageMark.LOADED_AT_ONCE);
+            }
+            return pages;
+        }
+
+        /** Once all briefs have come, a key that memory lacks is most likely not in the old owner's either. */
+        @Override
+        public boolean mayHaveBrief(int hash) {
+            return !workingSet.hasBriefs()
+                    && context.term().features().has(Feature.BRIEFS_ON_DEMAND)
+                    && isRemote(hash)
+                    && !mayHaveLocally(hash);
+        }
+
+        @Override
+        public void loadBrief(PageQuery likely, int hash, Consumer<List<Page>> then) {
+            RangeState.this.load(likely, hash, true, true, pages -> {
+                if (!pages.isEmpty()) {
+                    loadedKeys++;
+                    context.term().ports().witness().saw(CoverageMark.BRIEF_FETCHED);
+                }
+                then.accept(pages);
+            });
         }
 
         /** Until the inherited spans have been folded, the runs lack the last writes of earlier owners. */
@@ -72,7 +107,9 @@ public final class RangeState {
     private final OnDemandFetcher firstTouch;
     private final WorkingSetCopy workingSet;
     private final WorkingSetRestore restore;
+    private final FirstDownload download;
     private final SstCopy runs;
+    private final TakeoverLog takeover;
     private final Backoff readBackoff;
     private final OpenFetches openFetches = new OpenFetches();
     private final StateWaitTracker lateness = new StateWaitTracker();
@@ -125,12 +162,21 @@ public final class RangeState {
         this.sources = new PreviousOwners(context, grant, this::retryLoads);
         this.firstTouch = new OnDemandFetcher(context, sources, this::sourceFor);
         this.workingSet = new WorkingSetCopy(context, sources, ancestry, lineage.slice(), backend);
-        this.restore = new WorkingSetRestore(context, lineage, backend, workingSet);
+        this.takeover = new TakeoverLog(
+                context.term().ports().loop(),
+                start,
+                grant.sources().isEmpty()
+                        && !(start.layers().isEmpty() && start.spans().isEmpty()));
+        this.restore = new WorkingSetRestore(context, lineage, backend, workingSet, takeover, this::retryLoads);
+        this.download = new FirstDownload(context, lineage, this::tick);
         this.runs = new SstCopy(context, sources, lineage, restore);
         this.readBackoff = new Backoff(context.term().ports().loop());
         this.local = lineage.isLocal();
         if (start.layers().stream().anyMatch(context.term().localFiles().files()::isLocal)) {
             context.term().ports().witness().saw(CoverageMark.RUN_REUSED_BY_NAME);
+        }
+        if (grant.sources().isEmpty()) {
+            download.start();
         }
         if (!start.spans().isEmpty()) {
             spanCopy = SpanCopy.start(
@@ -141,7 +187,7 @@ public final class RangeState {
                             .flatMap(source -> frozenCopies.apply(source.epoch()).stream())
                             .flatMap(earlier -> earlier.partsOf(span)),
                     (spans, then) -> upkeep.foldOldestSpans(spans, kindOfFold(), then),
-                    spans -> upkeep.foldInheritance(spans, kindOfFold(), this::tick));
+                    this::foldSpans);
         }
         homecoming.onHandovers(handed);
         workingSet.start(homecoming::takenUp);
@@ -157,6 +203,18 @@ public final class RangeState {
             return Stream.of(new SpanCopy.Part(sections, Long.MAX_VALUE));
         }
         return spanCopy == null ? Stream.empty() : spanCopy.partsOf(span);
+    }
+
+    private void foldSpans(List<LsmMaintenance.Inherited> spans) {
+        takeover.reached(TakeoverLog.Step.JOURNAL_READ);
+        upkeep.foldInheritance(spans, kindOfFold(), () -> {
+            takeover.reached(TakeoverLog.Step.JOURNAL_FOLDED);
+            tick();
+        });
+    }
+
+    public TakeoverLog takeover() {
+        return takeover;
     }
 
     private Tasks.Kind kindOfFold() {
@@ -195,6 +253,11 @@ public final class RangeState {
     /** Whether its cache has all that it will get from earlier owners and from their saved working sets. */
     public boolean isWarm() {
         return warm;
+    }
+
+    /** Whether most keys will be in memory in a moment, so that calls which were started ahead would only be parked. */
+    public boolean isFillingItsCache() {
+        return download.isRunning() || restore.isScanning();
     }
 
     /** How often it has loaded a key of which the cache had nothing. */
@@ -313,7 +376,9 @@ public final class RangeState {
             if (runs.isStuckOnWorkingSet()) {
                 upkeep.dropWorkingSets();
             }
-            runs.resume();
+            if (!download.isRunning()) {
+                runs.resume();
+            }
             backend.tick();
             if (!context.throttle().isPressed()) {
                 upkeep.mergeIfDue();
@@ -328,6 +393,7 @@ public final class RangeState {
         backend.freeze();
         workingSet.stop();
         restore.stop();
+        download.stop();
         runs.stop();
         if (spanCopy != null) {
             spanCopy.freeze(!parkedLoads.isEmpty());
@@ -362,7 +428,7 @@ public final class RangeState {
         parked.forEach(Runnable::run);
     }
 
-    private void load(PageQuery query, int hash, boolean first, Consumer<List<Page>> then) {
+    private void load(PageQuery query, int hash, boolean first, boolean wantsBrief, Consumer<List<Page>> then) {
         if (closed) {
             return;
         }
@@ -373,7 +439,7 @@ public final class RangeState {
             }
             then.accept(pages);
         };
-        boolean isRemote = sources.hasPredecessorOf(hash) && mayFetch(hash);
+        boolean isRemote = isRemote(hash);
         if (!local && backend.loadsInFlight() == MANY_LOADS) {
             CoverageMark mark =
                     isRemote ? CoverageMark.MANY_MISSES_AT_THE_OLD_OWNER : CoverageMark.MANY_MISSES_AT_THE_TWIN;
@@ -385,21 +451,25 @@ public final class RangeState {
             }
             RemoteMiss.Fallback fallback =
                     (isWanted, read, again) -> readRunsOrWait(query, first, isWanted, read, again);
-            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, fallback, loaded);
+            RemoteMiss miss = new RemoteMiss(new Request.Touch(query, first), hash, wantsBrief, fallback, loaded);
             if (mayHaveLocally(hash)) {
                 readRuns(
                         query,
                         first,
                         () -> true,
                         loaded,
-                        () -> load(query, hash, first, then),
+                        () -> load(query, hash, first, wantsBrief, then),
                         () -> firstTouch.fetch(miss));
             } else {
                 firstTouch.fetch(miss);
             }
         } else {
-            readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, then));
+            readRunsOrWait(query, first, () -> true, loaded, () -> load(query, hash, first, wantsBrief, then));
         }
+    }
+
+    private boolean isRemote(int hash) {
+        return sources.hasPredecessorOf(hash) && mayFetch(hash);
     }
 
     private void readRunsOrWait(
@@ -407,12 +477,16 @@ public final class RangeState {
         if (closed) {
             return;
         } else if (lineage.isReadable() && !(backend.loadsInFlight() >= MANY_LOADS && loadsAwaitWorkingSet())) {
-            readRuns(query, first, isWanted, then, again, null);
+            readRuns(query, first, isWanted, then, again, download.isRunning() ? () -> park(query, then, again) : null);
         } else {
-            parkedLoads.add(() -> backend.cachedAnswer(query).ifPresentOrElse(then, again));
-            if (spanCopy != null) {
-                spanCopy.onNeeded();
-            }
+            park(query, then, again);
+        }
+    }
+
+    private void park(PageQuery query, Consumer<List<Page>> then, Runnable again) {
+        parkedLoads.add(() -> backend.cachedAnswer(query).ifPresentOrElse(then, again));
+        if (spanCopy != null) {
+            spanCopy.onNeeded();
         }
     }
 
@@ -425,7 +499,7 @@ public final class RangeState {
     }
 
     private boolean isAboutToHaveWorkingSet() {
-        return restore.isScanning() || runs.isAboutToHaveWorkingSet();
+        return isFillingItsCache() || runs.isAboutToHaveWorkingSet();
     }
 
     /** Keys land one after another as the files are copied, and a worker that is back may have had them all along. */
@@ -450,6 +524,15 @@ public final class RangeState {
                 : Optional.empty();
     }
 
+    /** A load only fills gaps, so it can pass over the runs whose writes to its key are all still in memory. Those are most of them. */
+    private List<SstView> layersForGapsOf(byte[] key) {
+        List<SstView> layers = lineage.readableStateThrough(backend.evictedThrough(key));
+        if (layers.size() < lineage.readableState().size()) {
+            context.term().ports().witness().saw(CoverageMark.RUNS_PASSED_OVER);
+        }
+        return layers;
+    }
+
     /**
      * @param first whether the cache had nothing of the key. If it had, it has the saved pages too.
      * @param elsewhere see {@link SstLoads#read}
@@ -461,7 +544,7 @@ public final class RangeState {
             Consumer<List<Page>> then,
             Runnable again,
             @Nullable Runnable elsewhere) {
-        List<SstView> layers = first ? lineage.readableLayers() : lineage.readableState();
+        List<SstView> layers = first ? lineage.readableLayers() : layersForGapsOf(query.key());
         List<SstView> spilled = lineage.spilledRuns();
         spilled.forEach(layer -> context.term().localFiles().hold(layer.run().name()));
         Runnable release = () -> spilled.forEach(

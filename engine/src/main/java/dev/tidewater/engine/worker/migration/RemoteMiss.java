@@ -16,12 +16,17 @@ final class RemoteMiss {
 
     final Request.Touch touch;
     final int hash;
+
+    /** Whether its source is asked only for what it has in memory of the key, which may be nothing. */
+    final boolean wantsBrief;
+
     final Fallback fallback;
     long sinceNanos;
     boolean isHedged;
     private @Nullable Consumer<List<Page>> then;
 
-    RemoteMiss(Request.Touch touch, int hash, Fallback fallback, Consumer<List<Page>> then) {
+    RemoteMiss(Request.Touch touch, int hash, boolean wantsBrief, Fallback fallback, Consumer<List<Page>> then) {
+        this.wantsBrief = wantsBrief;
         this.touch = touch;
         this.hash = hash;
         this.fallback = fallback;

@@ -16,13 +16,9 @@ final class SourceRelief {
     /** After this it is asked for some pieces again, and their answers show how it is doing. */
     private static final long SPARED_NANOS = Duration.ofSeconds(3).toNanos();
 
-    /** A shorter queue is a pause of its collector, or a burst. */
-    private static final long STANDING_QUEUE_NANOS = Duration.ofMillis(200).toNanos();
-
     private static final long STORE_DISTRUSTED_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final Map<Address, Long> sparedUntilNanos = new HashMap<>();
-    private final Map<Address, Long> queuedSinceNanos = new HashMap<>();
     private long storeDistrustedUntilNanos = Long.MIN_VALUE;
     private long nowNanos;
 
@@ -49,14 +45,6 @@ final class SourceRelief {
             sparedUntilNanos.put(source, nowNanos + SPARED_NANOS);
         }
         return isSpared(source);
-    }
-
-    void onFetched(Address source, boolean wasQueued) {
-        if (!wasQueued) {
-            queuedSinceNanos.remove(source);
-        } else if (nowNanos - queuedSinceNanos.computeIfAbsent(source, _ -> nowNanos) >= STANDING_QUEUE_NANOS) {
-            spare(source);
-        }
     }
 
     /** A busy source is better than a store that fails. */

@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.protocol.Grant.Source;
+import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.SstFiles;
 import dev.tidewater.engine.storage.sst.SstFiles.CopyPlan;
@@ -79,6 +80,11 @@ final class SstCopy {
         this.lineage = lineage;
         this.restore = restore;
         this.backoff = new Backoff(context.term().ports().loop());
+    }
+
+    /** Whether a layer has more old entries than events will soon read, so that its copy should pass by the page cache. */
+    static boolean isHistory(SstView layer, Settings settings) {
+        return layer.run().family() == ColumnFamily.ENTRIES && layer.bytes() > settings.snapshotJournalBytes();
     }
 
     /** Says that events are late because their misses have far to go, which only this copy can end. */
@@ -358,7 +364,12 @@ final class SstCopy {
                 again.run();
             };
             route.ask(
-                    source, piece, isAwaited(), answered, bytes -> write(piece, sequel, () -> bytes, onBadCopy), again);
+                    source,
+                    piece,
+                    isAwaited(),
+                    answered,
+                    bytes -> write(Tasks.Kind.COPY, piece, sequel, () -> bytes, onBadCopy),
+                    again);
         }
 
         private void fromStore(Extent piece, Sequel sequel) {
@@ -368,7 +379,7 @@ final class SstCopy {
             ObjectStore store = context.term().ports().store();
             SstVerifier.Copy stored = isLostWorkingSet() ? store::read : store::readInBulk;
             boolean standsIn = route.hasHolder();
-            write(piece, sequel, () -> stored.read(name, piece.position(), piece.length()), why -> {
+            write(kindOfTask(), piece, sequel, () -> stored.read(name, piece.position(), piece.length()), why -> {
                 route.onStoreFailed();
                 if (standsIn) {
                     attempt(piece, sequel);
@@ -378,7 +389,8 @@ final class SstCopy {
             });
         }
 
-        private void write(Extent piece, Sequel sequel, Tasks.Task<byte[]> content, Consumer<String> onFailure) {
+        private void write(
+                Tasks.Kind kind, Extent piece, Sequel sequel, Tasks.Task<byte[]> content, Consumer<String> onFailure) {
             if (ended) {
                 return;
             }
@@ -386,10 +398,13 @@ final class SstCopy {
                 byte[] bytes = content.run();
                 CopyPlan more = sequel.of(bytes);
                 context.term().localFiles().write(name, piece.position(), bytes);
+                if (isHistory(layer, context.term().settings())) {
+                    context.term().ports().disk().onCopied(name, piece.position() + bytes.length);
+                }
                 return more;
             };
             context.term().localFiles().hold(name);
-            context.term().ports().tasks().submit(kindOfTask(), task, result -> {
+            context.term().ports().tasks().submit(kind, task, result -> {
                 switch (result) {
                     case Result.Ok<CopyPlan>(CopyPlan more) -> written(piece, more);
                     case Result.Failed<CopyPlan> failed -> onFailure.accept(failed.detail());

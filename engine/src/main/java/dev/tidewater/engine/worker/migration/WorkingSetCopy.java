@@ -4,7 +4,6 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.CoverageMark;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant.Source;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Request.ReadWorkingSet.Pass;
@@ -14,6 +13,7 @@ import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -149,9 +149,7 @@ final class WorkingSetCopy {
 
     /** The epochs here whose caches lack nothing that an earlier owner has. */
     private List<Epoch> wholeCachesBefore(Source source) {
-        if (!context.term().features().has(Feature.WRITTEN_KEYS)) {
-            return List.of();
-        }
+
         return sources.usable()
                 .filter(earlier -> earlier.epoch().compareTo(source.epoch()) < 0)
                 .filter(earlier -> takenUp.apply(earlier)
@@ -179,11 +177,30 @@ final class WorkingSetCopy {
                 Response.WorkingSet.class,
                 () -> !stopped,
                 this::onSourceDone,
-                answer -> answer.ifPresentOrElse(piece -> onPiece(source, piece), this::onFailure));
+                answer -> answer.ifPresentOrElse(piece -> absorb(rank, source, piece), this::onFailure));
     }
 
-    private void onPiece(Source source, Response.WorkingSet piece) {
-        piece.packedKeys().forEach(key -> take(source, key));
+    /** A piece that is left half taken counts as not asked for. */
+    private void absorb(CopyRank rank, Source source, Response.WorkingSet piece) {
+        Iterator<PackedKey> keys = piece.packedKeys().iterator();
+        context.throttle().absorb(rank, () -> {
+            if (stopped) {
+                onSourceDone();
+                return false;
+            }
+            for (int bytes = 0; keys.hasNext() && bytes < MigrationSource.WORKING_SET_BYTES_PER_SLICE; ) {
+                PackedKey key = keys.next();
+                bytes += key.key().length + key.pages().length;
+                take(source, key);
+            }
+            if (!keys.hasNext()) {
+                onPieceTaken(source, piece);
+            }
+            return keys.hasNext();
+        });
+    }
+
+    private void onPieceTaken(Source source, Response.WorkingSet piece) {
         positions.put(new PassOf(source.epoch(), pass), piece.nextPosition() >= 0 ? piece.nextPosition() : END);
         if (pass == Pass.BRIEFS && piece.lacksKeys()) {
             askThoseBefore(source);

@@ -6,21 +6,16 @@ import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
 import dev.tidewater.engine.storage.sst.Shard;
 import dev.tidewater.engine.storage.sst.SstView;
-import dev.tidewater.engine.storage.sst.SstViews;
 import dev.tidewater.engine.storage.sst.WorkingSetScan;
 import dev.tidewater.engine.worker.lsm.RangeManifest;
 import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Fills the cache from the saved working set, when no earlier owner sends its own in good time. It starts once the few small runs
  * that this takes are on the disk. It is only a help, so it ends at the first failure.
  */
 final class WorkingSetRestore {
-    private static final Logger LOG = LoggerFactory.getLogger(WorkingSetRestore.class);
-
     /** A scan is worth its time only if the runs that it reads are at most this many times the working set. */
     private static final int MAX_READ_FACTOR = 4;
 
@@ -34,9 +29,19 @@ final class WorkingSetRestore {
     private final RangeManifest lineage;
     private final StateBackend backend;
     private final WorkingSetCopy copy;
+    private final TakeoverLog log;
+    private final Runnable onEnded;
     private Phase phase = Phase.WAITING;
 
-    WorkingSetRestore(MigrationContext context, RangeManifest lineage, StateBackend backend, WorkingSetCopy copy) {
+    WorkingSetRestore(
+            MigrationContext context,
+            RangeManifest lineage,
+            StateBackend backend,
+            WorkingSetCopy copy,
+            TakeoverLog log,
+            Runnable onEnded) {
+        this.onEnded = onEnded;
+        this.log = log;
         this.context = context;
         this.lineage = lineage;
         this.backend = backend;
@@ -75,8 +80,7 @@ final class WorkingSetRestore {
                 && lineage.isReadable()
                 && layers.stream().allMatch(context.term().localFiles()::isInPlace)) {
             phase = Phase.SCANNING;
-            LOG.info(
-                    "A range fills its cache from its saved working set, reading {} KiB", SstViews.bytes(layers) >> 10);
+            log.onDownloaded(layers);
             layers.forEach(layer -> context.term().localFiles().hold(layer.run().name()));
             readNext(context.term().localFiles().files().scanWorkingSet(layers), layers);
         }
@@ -88,7 +92,11 @@ final class WorkingSetRestore {
 
     private void readNext(WorkingSetScan scan, List<SstView> layers) {
         int bytes = context.term().settings().transferChunkBytes();
-        context.term().ports().tasks().submit(Tasks.Kind.RECOVERY, () -> scan.next(bytes), result -> {
+        // The uploads of what the ranges have inherited begin just now, and would take all the threads for recovery.
+        Tasks.Kind kind = layers.stream().allMatch(context.term().localFiles().files()::isLocal)
+                ? Tasks.Kind.LOCAL_WORK
+                : Tasks.Kind.RECOVERY;
+        context.term().ports().tasks().submit(kind, () -> scan.next(bytes), result -> {
             if (result instanceof Result.Ok<Shard>(Shard shard)
                     && !shard.isEmpty()
                     && isScanning()
@@ -97,9 +105,14 @@ final class WorkingSetRestore {
                 readNext(scan, layers);
                 backend.install(shard);
             } else {
+                boolean wasScanning = isScanning();
                 stop();
                 layers.forEach(
                         layer -> context.term().localFiles().release(layer.run().name()));
+                if (wasScanning) {
+                    log.reached(TakeoverLog.Step.SET_INSTALLED);
+                    onEnded.run();
+                }
             }
         });
     }

@@ -84,12 +84,12 @@ public final class InputClock implements Frontier.InputTimes {
     }
 
     /**
-     * Says that records may leave the input and wait in the state, for a table or for their turns.
+     * Says that records may leave the input and wait in the state, for a table or for their turns. So may a change of a broadcast table.
      *
-     * @param delay gives each time back once the records that were held before it have gone on
+     * @param delay gives each time back once all that was held before it has gone on. It follows those that were given earlier
      */
     public void lagBehind(LongUnaryOperator delay) {
-        behindHeld = delay;
+        behindHeld = behindHeld == null ? delay : behindHeld.andThen(delay);
     }
 
     /** At the head of the input. */

@@ -65,10 +65,10 @@ public final class TableGate implements Gate, Hold {
         return progress;
     }
 
-    /** The job's tables may still be loading, or its joins may need a higher feature level. */
+    /** The job's tables may still be loading. */
     @Override
     public @Nullable Wait waitsFor() {
-        return inputs.layout().awaitsTables(input.range().partition()) || joins.awaitLevel() ? Wait.TABLE : null;
+        return inputs.layout().awaitsTables(input.range().partition()) ? Wait.TABLE : null;
     }
 
     @Override

@@ -18,6 +18,8 @@ public interface KeyHandle {
     /** Whether any read of it would miss. */
     boolean isCold();
 
+    boolean isLoading();
+
     /** Whether a glance shows that it has some state. If not, it may have some all the same. */
     boolean plainlyHasState();
 

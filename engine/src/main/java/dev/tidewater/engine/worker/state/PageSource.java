@@ -15,6 +15,25 @@ public interface PageSource {
      */
     void load(PageQuery query, int hash, boolean firstTouch, Consumer<List<Page>> then);
 
+    /** The answer that {@link #load} would give, if that takes little time and no wait. Otherwise it is empty. */
+    default List<Page> loadAtOnce(PageQuery query, int hash, boolean firstTouch) {
+        return List.of();
+    }
+
+    /** Whether an earlier owner may have a key in memory, so that {@link #loadBrief} is the quickest way to it. */
+    default boolean mayHaveBrief(int hash) {
+        return false;
+    }
+
+    /**
+     * As a first touch, but the answer may be any pages of the key, or none.
+     *
+     * @param likely what to read from elsewhere if that owner is slow
+     */
+    default void loadBrief(PageQuery likely, int hash, Consumer<List<Page>> then) {
+        load(likely, hash, true, then);
+    }
+
     /** Whether it can tell at once that a load would not find a map entry. */
     default boolean isSurelyAbsent(byte[] key, byte[] name) {
         return false;

@@ -27,6 +27,9 @@ public interface StateBackend extends WorkingSet {
         return open(Keys.hash(bytes), bytes, 0, bytes.length);
     }
 
+    /** Whether a key may be {@linkplain KeyHandle#isCold cold}. It is cheaper than to open one that is not. */
+    boolean lacks(int hash, byte[] bytes, int offset, int length);
+
     /** Whether memory, or a load that has just ended, can answer the start of a query. */
     boolean knows(KeyHandle key, Loaded loaded, PageQuery query);
 
@@ -62,6 +65,9 @@ public interface StateBackend extends WorkingSet {
     /** Whether a previous owner's copy of a key may be older than the gaps in memory. */
     boolean hasEvictedWrites(int hash);
 
+    /** Memory has every write to a key after this commit, and keeps it until the key's loads that are under way have ended. */
+    long evictedThrough(byte[] key);
+
     /**
      * Asks it to evict flushed writes last. To evict one would send all later misses of its key to the store, since the previous owner
      * would then be out of date.
@@ -79,8 +85,12 @@ public interface StateBackend extends WorkingSet {
         load(key, query, true, _ -> then.run());
     }
 
-    /** As {@link #load}, for queries that are unlikely to answer each other. They do not wait for the first of them. */
-    void loadTogether(KeyHandle key, List<PageQuery> queries, Runnable then);
+    /**
+     * Loads what a call is likely to read of a cold key, or joins the loads that are doing so. Runs an action when they have ended.
+     *
+     * @param likely at least one query, of any key. They do not wait for each other.
+     */
+    void loadKey(KeyHandle key, List<PageQuery> likely, Runnable then);
 
     /**
      * May load all of the map in which a retained key has just missed again. Nothing waits for it.

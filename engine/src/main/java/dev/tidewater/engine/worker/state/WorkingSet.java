@@ -6,6 +6,7 @@ import dev.tidewater.engine.storage.sst.Shard;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** How what one {@link StateBackend} has in memory gets to the backend of a later epoch: over the network, by way of the store, or in place. */
 public interface WorkingSet {
@@ -20,6 +21,10 @@ public interface WorkingSet {
             IntUnaryOperator bytesByHash,
             WorkingSetPart part,
             List<PackedKey> out);
+
+    /** One key's {@linkplain WorkingSetPart#BRIEF brief}. Null if memory has none. */
+    @Nullable
+    PackedKey briefOf(byte[] key, int maxBytes);
 
     /** How much it has loaded and kept in all its life, which tells how stale an export has become. */
     long loadedBytes();

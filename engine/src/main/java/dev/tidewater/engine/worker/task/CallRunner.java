@@ -11,6 +11,7 @@ import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
 import dev.tidewater.engine.worker.call.ServiceRequests;
 import dev.tidewater.engine.worker.call.Stages;
+import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.ParkedCopies;
 import dev.tidewater.engine.worker.state.StateBackend;
 import dev.tidewater.engine.worker.state.WriteSet;
@@ -19,7 +20,6 @@ import dev.tidewater.engine.worker.task.PendingCall.OfTimer;
 import dev.tidewater.engine.worker.task.PendingCall.Phase;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -44,14 +44,14 @@ final class CallRunner {
     private final Predicate<PendingCall> followsOnlyEvents;
     private final Predicate<PendingCall> isEarly;
     private final Consumer<PendingCall> onWoken;
-    private final UsualMisses missesOfEvents = new UsualMisses();
-    private final UsualMisses missesOfTimers = new UsualMisses();
+    private final KeysAhead keysAhead;
     private long requestCount;
 
     /** @param isNextOfItsKey whether nothing else can run on a call's key before its turn */
     CallRunner(
             TaskContext taskContext,
             StateBackend backend,
+            KeysAhead keysAhead,
             int partition,
             Epoch epoch,
             Supplier<JobCall<?, ?>> newCall,
@@ -64,6 +64,7 @@ final class CallRunner {
         this.stages = taskContext.stages();
         this.witness = taskContext.termContext().ports().witness();
         this.backend = backend;
+        this.keysAhead = keysAhead;
         this.copies = taskContext.termContext().memory().parkedCopies();
         this.partition = partition;
         this.parts = new PartitionParts(taskContext);
@@ -135,20 +136,20 @@ final class CallRunner {
 
     /** Returns whether a call that has not been started now waits for the pages that it is likely to need. */
     private boolean loadsBeforeStart(PendingCall pending) {
-        if (pending.coldStart == null && pending.key.cached.isCold()) {
-            pending.coldStart = (pending.work instanceof OfEvent ? missesOfEvents : missesOfTimers).newCall();
-        }
-        List<PageQuery> queries =
-                pending.coldStart == null ? List.of() : pending.coldStart.takeLoads(backend, pending.key.cached);
-        if (queries.isEmpty()) {
+        KeyHandle key = pending.key.cached;
+        if (pending.startsCold || !key.isCold()) {
             return false;
         }
-        queries.forEach(_ -> witness.saw(CoverageMark.LOADED_BEFORE_CALL));
-        taskContext.termContext().counters().misses += queries.size();
+        pending.startsCold = true;
+        UsualMisses usual = keysAhead.missesOf(pending.work);
+        if (usual.queries().isEmpty() || (!key.isLoading() && usual.wantsSample())) {
+            pending.sample = usual.newSample();
+            return false;
+        }
         pending.version = pending.key.version;
-        pending.outcome = new Outcome.Missed(queries.getFirst());
+        pending.outcome = new Outcome.Missed(usual.queries().getFirst().withKey(key.bytes()));
         pending.phase = Phase.WAITING;
-        backend.loadTogether(pending.key.cached, queries, () -> {
+        keysAhead.load(key, usual, () -> {
             if (isStillWaiting(pending, 0)) {
                 pending.phase = Phase.WOKEN;
                 onWoken.accept(pending);
@@ -176,7 +177,7 @@ final class CallRunner {
         pending.attempts++;
         pending.version = pending.key.version;
         // Pinning opens a flat key, which costs more than most calls do. A first attempt is seldom repeated.
-        if (pending.attempts > 1 || pending.peeks || pending.rehearses || pending.coldStart != null) {
+        if (pending.attempts > 1 || pending.peeks || pending.rehearses || pending.startsCold) {
             call.pinWhatItReads();
         }
         return switch (pending.work) {
@@ -242,7 +243,7 @@ final class CallRunner {
         JobCall<?, ?> call = Objects.requireNonNull(pending.call);
         pending.outcome = outcome;
         pending.phase = outcome instanceof Outcome.Waits ? Phase.WAITING : Phase.DONE;
-        if (pending.phase == Phase.WAITING) {
+        if (pending.phase == Phase.WAITING && !pending.peeks) {
             witness.saw(call.isParked() ? CoverageMark.CALL_PARKED : CoverageMark.CALL_COULD_NOT_PARK);
         }
         switch (outcome) {
@@ -262,9 +263,9 @@ final class CallRunner {
             case Outcome.Done _, Outcome.Late _, Outcome.Rejected _, Outcome.Failed _ -> {
                 pending.hasEnded = true;
                 call.dropReplies();
-                if (pending.coldStart != null) {
-                    pending.coldStart.onEnded();
-                    pending.coldStart = null;
+                if (pending.sample != null) {
+                    pending.sample.onEnded();
+                    pending.sample = null;
                 }
                 if (pending.rehearses) {
                     endRehearsal(pending, call);
@@ -296,11 +297,14 @@ final class CallRunner {
             return;
         }
         taskContext.termContext().counters().misses++;
+        if (pending.sample == null) {
+            keysAhead.missesOf(pending.work).onUnforeseenMiss();
+        }
         boolean runsOnce = call.isParked() && !pending.peeks && !pending.rehearses;
         backend.load(pending.key.cached, query, !runsOnce, pages -> {
             if (isStillWaiting(pending, attempt)) {
-                if (pending.coldStart != null) {
-                    pending.coldStart.onMissAnswered(query, pages);
+                if (pending.sample != null) {
+                    pending.sample.onMissAnswered(query, pages);
                 }
                 call.onLoaded(query, pages);
                 wake(pending, call);

@@ -58,12 +58,14 @@ final class CallWindow implements StartedCalls {
     private final StateBackend backend;
     private final @Nullable RangeTimers timers;
     private final @Nullable TimerForesight foresight;
+    private final boolean mayHoldBack;
     private final TimerClock clock;
     private final RangeKeys keys;
     private final TableGate tables;
     private final @Nullable RangeLookups lookups;
     private final UndeclaredStates.OfRange undeclared;
     private final PendingCalls calls;
+    private final KeysAhead keysAhead;
     private final CallRunner runner;
     private final int[] nextHashes = new int[EVENTS_PER_SEARCH];
 
@@ -106,15 +108,17 @@ final class CallWindow implements StartedCalls {
         this.timers = timers;
         // Behind another stage, lookups can hold the watermark back while events go on, so the log does not say when a
         // timer fires.
-        boolean mayHoldBack =
+        this.mayHoldBack =
                 lookups != null && taskContext.stages().of(partition).stage().isInternal();
         this.foresight = timers == null || mayHoldBack ? null : new TimerForesight(timers, keys);
         this.clock = clock;
         this.keys = keys;
         this.calls = new PendingCalls(taskContext, input, timers, tables::cap);
+        this.keysAhead = new KeysAhead(taskContext, input, backend, keys, calls.eventShare);
         this.runner = new CallRunner(
                 taskContext,
                 backend,
+                keysAhead,
                 partition,
                 epoch,
                 this::borrowCall,
@@ -175,10 +179,18 @@ final class CallWindow implements StartedCalls {
         PendingCall pending = calls.ofNextEvent();
         requireNoOtherHead(pending);
         if (pending != null) {
+            if (mayHoldBack && pending != head) {
+                lowerWatermarkIfHeldBack(pending, key);
+            }
             return takeTurn(pending, hot);
         }
         InputBatch batch = input.headBatch();
         Watermark watermark = keys.watermarkForEventOf(key, tables.headWatermark());
+        if (keysAhead.shouldAwait(key)) {
+            pending = calls.addEvent(key, batch, input.headIndex(), input.headRank(), watermark, times);
+            pending.awaitsJudgement = input.headAwaitsJudgement();
+            return takeTurn(pending, hot);
+        }
         if (input.headAwaitsJudgement()) {
             running.markJudging(spare);
         }
@@ -198,13 +210,18 @@ final class CallWindow implements StartedCalls {
         boolean wasStarted = pending != null && pending.phase != Phase.IDLE && !pending.awaitsItsTime();
         long watermark = Math.max(watermark(), keys.leastWatermarkOf(key));
         long nowMillis = Objects.requireNonNull(timers).foundDueMillis(key, due, times);
+        if (keysAhead.shouldAwait(key, due) && pending == null) {
+            pending = calls.addTimer(key, due, watermark, times);
+        }
         running.enter(partition, due);
         Outcome outcome =
                 running.leave(pending != null ? takeTurn(pending, false) : spare.fire(key, due, watermark, nowMillis));
         if (foresight != null && outcome instanceof Outcome.Asks) {
             foresight.onTimerAsked();
         }
-        if (outcome instanceof Outcome.Waits && !wasStarted) {
+        if (!(outcome instanceof Outcome.Waits)) {
+            keysAhead.onFired(due);
+        } else if (!wasStarted) {
             timerTurnsUntilSearch = 0;
         }
         return outcome instanceof Outcome.Waits && pending == null
@@ -263,6 +280,21 @@ final class CallWindow implements StartedCalls {
         }
     }
 
+    /** Whether a call of a key has made a request to a service, and has yet to retire. */
+    boolean hasAskedFor(KeyHandle key) {
+        return calls.allOf(key).stream().anyMatch(pending -> pending.hasAsked);
+    }
+
+    /** Says that a key's state changes between two calls. Those that have been started on it begin again. */
+    void onMended(KeyHandle key) {
+        for (PendingCall pending : calls.allOf(key)) {
+            if (pending.phase != Phase.RETIRED) {
+                beginAgain(pending);
+            }
+        }
+        var _ = calls.onKeyChanged(key, null);
+    }
+
     /** Says that the event at the head of the input is not to be run. */
     void skipEvent() {
         discard(calls.ofNextEvent());
@@ -272,10 +304,16 @@ final class CallWindow implements StartedCalls {
         discard(calls.of(timer));
     }
 
-    /** Uses the head's wait. Returns whether it stopped for want of time. */
+    /** Keeps the loads of cold keys ahead of their calls, and uses the head's wait. Returns whether it stopped for want of time. */
     boolean runAhead(long deadlineNanos) {
-        if (headWaitsFor() == null) {
-            return false;
+        // The calls behind it have their keys by the time that it has its own, and are then cheapest to run in order.
+        boolean awaitsKey = head != null && head.awaitsItsKey();
+        boolean eventAwaitsKey = awaitsKey && hasStartedEvent() && calls.size() == 1;
+        boolean hasMoreToScan = (eventAwaitsKey || keysAhead.isAhead()) && keysAhead.scan();
+        hasMoreToScan |= keysAhead.scanTimers();
+        boolean timerAwaitsKey = awaitsKey && !hasStartedEvent() && keysAhead.isAheadOfTimers();
+        if (eventAwaitsKey || timerAwaitsKey || headWaitsFor() == null) {
+            return hasMoreToScan;
         }
         searchTimersIfDue();
         do {
@@ -294,6 +332,7 @@ final class CallWindow implements StartedCalls {
     void close() {
         calls.all().forEach(this::discard);
         calls.forgetLastEventRank();
+        keysAhead.clear();
     }
 
     /** Its caller would take that one's writes and outputs for this call's. */
@@ -314,6 +353,15 @@ final class CallWindow implements StartedCalls {
         advance(pending, hot);
         headWaitsSinceNanos = pending.phase == Phase.WAITING ? loop.nanos() : 0;
         return pending.outcome;
+    }
+
+    /** An event that was found ahead has the watermark it was read with. A step that came later may hold the timers below that. */
+    private void lowerWatermarkIfHeldBack(PendingCall pending, KeyHandle key) {
+        Watermark allowed = keys.watermarkForEventOf(key, tables.headWatermark());
+        if (allowed.atMost() < pending.watermark.atLeast()) {
+            pending.watermark = allowed;
+            beginAgain(pending);
+        }
     }
 
     private JobCall<?, ?> borrowCall() {
@@ -408,29 +456,30 @@ final class CallWindow implements StartedCalls {
     private boolean searchEvents() {
         long before = calls.lastEventRank();
         if (eventsToStart.isEmpty() && calls.eventShare.hasRoomForCall()) {
-            input.lookAhead(tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
-                if (rank > before && calls.lastEventRank() == before) {
-                    warmFrom(batch, index);
-                }
-                KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
-                if (key != null) {
-                    PendingCall pending = calls.addEvent(
-                            key,
-                            batch,
-                            index,
-                            rank,
-                            keys.watermarkForEventOf(key, watermark),
-                            clock.before(batch, index));
-                    pending.awaitsJudgement = awaitsJudgement;
-                    if (foresight != null) {
-                        foresight.onEventFound(pending, watermark);
-                    }
-                    if (pending.key.events.size() == 1 || pending.key.misses) {
-                        enqueue(pending, eventsToStart);
-                    }
-                }
-                return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
-            });
+            input.lookAhead(
+                    RangeInput.Seeker.CALLS, tables::admitsAhead, (batch, index, rank, watermark, awaitsJudgement) -> {
+                        if (rank > before && calls.lastEventRank() == before) {
+                            warmFrom(batch, index);
+                        }
+                        KeyHandle key = rank > before ? keys.keyIfCallable(batch, index) : null;
+                        if (key != null) {
+                            PendingCall pending = calls.addEvent(
+                                    key,
+                                    batch,
+                                    index,
+                                    rank,
+                                    keys.watermarkForEventOf(key, watermark),
+                                    clock.before(batch, index));
+                            pending.awaitsJudgement = awaitsJudgement;
+                            if (foresight != null) {
+                                foresight.onEventFound(pending, watermark);
+                            }
+                            if (pending.key.events.size() == 1 || pending.key.misses) {
+                                enqueue(pending, eventsToStart);
+                            }
+                        }
+                        return eventsToStart.size() < EVENTS_PER_SEARCH && calls.eventShare.hasRoomForCall();
+                    });
         }
         return calls.lastEventRank() != before;
     }

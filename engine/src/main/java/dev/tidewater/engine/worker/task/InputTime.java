@@ -3,6 +3,8 @@ package dev.tidewater.engine.worker.task;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.broadcast.PolledTurns;
+import dev.tidewater.engine.worker.broadcast.RangeTurns;
 import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.order.InputClock;
@@ -14,7 +16,11 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one range's {@link InputClock} moving while a timer waits for it, here or in a later stage. It does nothing if none can. */
+/**
+ * Keeps one range's {@link InputClock} moving while a timer waits for it, here or in a later stage. It does nothing if none can.
+ *
+ * <p>On the way to a broadcast lookup the tables are input too, so the clock passes a timer only once the range has reached their changes up to its time.
+ */
 public final class InputTime {
     private final TaskContext taskContext;
     private final Loop loop;
@@ -27,6 +33,10 @@ public final class InputTime {
     /** Null unless it sends marks. */
     private final @Nullable PassedTime passed;
 
+    /** Null unless it has timers, on the way to a broadcast lookup. */
+    private final @Nullable RangeTurns turns;
+
+    private final RangeMarks marks;
     private boolean hasOverdueTimer;
 
     InputTime(
@@ -35,7 +45,8 @@ public final class InputTime {
             @Nullable InputClock clock,
             TableGate tables,
             @Nullable RangeTimers timers,
-            CallWindow window) {
+            CallWindow window,
+            RangeMarks marks) {
         this.taskContext = taskContext;
         this.loop = taskContext.termContext().ports().loop();
         this.clock = clock;
@@ -43,8 +54,21 @@ public final class InputTime {
         this.hasNoCalls = window::isEmpty;
         this.timers = timers;
         this.hasJobsTimers = stage.hasJobsTimers();
+        this.marks = marks;
+        this.turns = timers == null ? null : tables.turns();
         if (clock != null && stage.isInternal()) {
             tables.newDelay().ifPresent(clock::lagBehind);
+        }
+        if (timers != null && turns != null) {
+            PolledTurns polled = turns.polled();
+            polled.watchTimers(timers::earliestByTimeOfDay);
+            if (clock != null && hasJobsTimers) {
+                clock.lagBehind(millis -> Math.min(
+                        millis,
+                        Math.max(
+                                polled.freshMillis(),
+                                Math.max(timers.earliestAfterInput(), WatermarkRule.NONE + 1) - 1)));
+            }
         }
         Stages stages = taskContext.stages();
         this.passed = clock != null && taskContext.inputClocks().sendsMarks(stage)
@@ -103,9 +127,19 @@ public final class InputTime {
         if (hasOverdueTimer && clock != null) {
             clock.onTimerDue();
         }
+        if (timers != null && turns != null) {
+            turns.advancePolls(marks::hasFiredAll, marks::firedThrough);
+            if (hasOverdueTimer) {
+                turns.polled().askIfOlderThan(timers.earliestAfterInput());
+            }
+        }
     }
 
     void tick() {
+        if (turns != null) {
+            // The other timers wait for nothing, so the turn must be recent when they fall due.
+            turns.polled().askIfOlderThan(Long.MAX_VALUE);
+        }
         if (clock == null) {
             return;
         }

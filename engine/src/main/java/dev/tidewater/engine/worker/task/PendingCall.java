@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * An event or a timer whose turn has not come, or whose call is waiting. Nothing that it has done is visible until it retires.
  *
  * <pre>
- * IDLE    → WAITING, DONE   it is started, or first waits for one of the {@link UsualMisses}
+ * IDLE    → WAITING, DONE   it is started, or first waits for its key ({@link KeysAhead})
  * WAITING → WOKEN           its page, its reply or its time has come
  * WOKEN   → WAITING, DONE   it goes on
  * any     → IDLE            it has become stale, has ended a rehearsal, or wants state or a service before it is sure to be right
@@ -163,8 +163,10 @@ final class PendingCall {
     /** Whether it waits to be started ahead of its turn. */
     boolean isQueued;
 
-    /** Null unless its key was cold when it was first to start. */
-    UsualMisses.@Nullable OfCall coldStart;
+    /** Whether its key was cold when it was to start. It waits for that only once, so it starts however small the cache is. */
+    boolean startsCold;
+
+    UsualMisses.@Nullable Sample sample;
 
     long chargedBytes;
 
@@ -183,6 +185,10 @@ final class PendingCall {
         if (call != null) {
             call.runOver(null);
         }
+    }
+
+    boolean awaitsItsKey() {
+        return phase == Phase.WAITING && attempts == 0;
     }
 
     boolean awaitsItsTime() {

@@ -85,6 +85,10 @@ final class PendingCalls {
         return events.isEmpty() && byTimer.isEmpty();
     }
 
+    int size() {
+        return events.size() + byTimer.size();
+    }
+
     int timerCount() {
         return byTimer.size();
     }
@@ -129,6 +133,14 @@ final class PendingCalls {
 
     List<PendingCall> all() {
         return Stream.concat(events.stream(), byTimer.values().stream()).toList();
+    }
+
+    List<PendingCall> allOf(KeyHandle key) {
+        PendingCall.Key shared = keys.get(key);
+        return shared == null
+                ? List.of()
+                : Stream.concat(shared.events.stream(), timers().stream().filter(timer -> timer.key == shared))
+                        .toList();
     }
 
     Collection<PendingCall> timers() {

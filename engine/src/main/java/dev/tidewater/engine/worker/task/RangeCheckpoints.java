@@ -35,6 +35,7 @@ public final class RangeCheckpoints {
     private final ChangedCells changes;
     private final TableGate tables;
     private final UndeclaredStates.OfRange undeclared;
+    private final boolean isBetweenStages;
     private final StoredPosition stored = new StoredPosition();
 
     /** The nonces of the skips of timers since the last commit was sealed. */
@@ -62,6 +63,8 @@ public final class RangeCheckpoints {
         this.changes = changes;
         this.tables = tables;
         this.undeclared = undeclared;
+        this.isBetweenStages =
+                taskContext.stages().of(start.range().partition()).stage().isInternal();
         this.sealed = start;
         this.counted = start;
         this.countedWatermark = start.watermark();
@@ -134,19 +137,27 @@ public final class RangeCheckpoints {
         skippedTimers.addAll(nonces);
     }
 
-    void commitSoonIfAdvanced() {
-        if (position.offset() != sealed.offset()
+    /** @param hadEvents whether it has processed any since the last call */
+    void commitSoonIfAdvanced(boolean hadEvents) {
+        boolean hasMoved = position.offset() != sealed.offset();
+        if ((hasMoved && (hadEvents || !isBetweenStages))
                 || input.hasAdvancedSince(sealed)
                 || !changes.isEmpty()
                 || input.awaitsCommit()
                 || unsealedFutureRecord().isPresent()) {
             committer.commitSoon();
+        } else if (hasMoved) {
+            committer.commitOffsets();
         }
     }
 
     /** Empty if the commit has nothing to say of this range. */
     Optional<JournalRecord.Section> seal(long commit, long seekOffset) {
         long offset = position.offset();
+        if (offset < sealed.offset()) {
+            throw new IllegalStateException(
+                    sealed.range() + " would commit offset " + offset + " after " + sealed.offset());
+        }
         long watermark = position.homeWatermark();
         long seenWatermark = position.watermark();
         List<AddedSource.Advance> added = unsealedAdvances();

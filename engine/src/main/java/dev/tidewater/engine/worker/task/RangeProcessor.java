@@ -69,6 +69,7 @@ public final class RangeProcessor {
     private final PlacementWatch placement;
     private final FailurePolicy failures;
     private final InputTime inputTime;
+    private final RangeMends mends;
     private final LoadMeter load;
     private final RangeReporter reporter;
     private final int[] nextHashes = new int[CALLS_PER_CLOCK_READING];
@@ -131,7 +132,8 @@ public final class RangeProcessor {
         Hold growth = () -> position.home().isBlocked() ? Wait.INPUT : null;
         List<Hold> holds = List.of(termHold, failures::waitsForSchemas, growth, tables);
         this.sequencer = new Sequencer(input, timers, clock, window, tables, holds, failures::waitsForRetry);
-        this.inputTime = new InputTime(taskContext, call.stage(), inputClock, tables, timers, window);
+        this.mends = new RangeMends(taskContext, backend, changes, window, sequencer, checkpoints, marks, undeclared);
+        this.inputTime = new InputTime(taskContext, call.stage(), inputClock, tables, timers, window, marks);
         this.load = new LoadMeter(start.range().slice(), loop::nanos);
         this.reporter = new RangeReporter(
                 taskContext, position, state, checkpoints, marks, sequencer, tables, failures, window, inputTime, load);
@@ -169,6 +171,22 @@ public final class RangeProcessor {
         return inputTime;
     }
 
+    public RangeMends mends() {
+        return mends;
+    }
+
+    /** For a range that has read its input to the end: whether only timers that are not yet due could make it emit any more. */
+    public boolean hasNothingLeftUpTo(long watermark) {
+        if (input.isEmpty()) {
+            // With several sources, only this takes up the watermark of their last records.
+            input.beginTurn();
+        }
+        return marks.firedThrough() >= watermark
+                && marks.hasFiredAll()
+                && (timers == null || timers.hasFinishedWhatWasDue())
+                && (tables.turns() == null || !tables.turns().holdsRecords());
+    }
+
     OutputSchemas outputSchemas() {
         return failures.outputSchemas();
     }
@@ -183,6 +201,7 @@ public final class RangeProcessor {
         reporter.onTurnBegun();
         long eventsBefore = counters.events;
         load.beginTurn();
+        mends.makeReady();
         boolean more = makeCalls(deadlineNanos);
         if (input.isEmpty()) {
             window.forgetLastEvent();
@@ -191,8 +210,8 @@ public final class RangeProcessor {
             timers.endTurn(window.fixedTimes());
         }
         inputTime.endTurn();
-        checkpoints.commitSoonIfAdvanced();
-        more |= window.runAhead(deadlineNanos);
+        checkpoints.commitSoonIfAdvanced(counters.events != eventsBefore);
+        more |= !state.isFillingItsCache() && window.runAhead(deadlineNanos);
         stageMeter.onTurn(counters.events - eventsBefore, load.endTurn());
         return more;
     }
@@ -221,6 +240,7 @@ public final class RangeProcessor {
     void stop() {
         position.stop();
         tables.stop();
+        mends.stop();
         window.close();
     }
 

@@ -97,7 +97,6 @@ public final class RangeReporter {
     void measureWait() {
         if (!input.isEmpty() && !failures.isBlocked()) {
             long ageNanos = loop.nanos() - input.headBatch().readNanos();
-            taskContext.migration().throttle().onEventWaiting(ageNanos);
             if (waitsFor().equals(Optional.of(Wait.STATE))) {
                 state.onEventWaiting(ageNanos);
             }

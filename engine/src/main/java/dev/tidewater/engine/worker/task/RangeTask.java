@@ -7,7 +7,6 @@ import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.protocol.Ancestor;
-import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.Grant;
 import dev.tidewater.engine.protocol.HungCall;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -31,9 +30,11 @@ import dev.tidewater.engine.worker.input.MergedInput;
 import dev.tidewater.engine.worker.input.RangeInput;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.migration.TakeoverLog;
 import dev.tidewater.engine.worker.order.Hold;
 import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.worker.order.RangePosition;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class RangeTask implements Participant {
 
     private static final int LAG_OF_A_BACKLOG = 4096;
+    private static final long MILLIS_BEHIND_WHEN_CAUGHT_UP = 200;
 
     /** @param fencedNanos when an owner of its keys before the one that hands them over was last fenced */
     public record Handed(
@@ -91,6 +93,7 @@ public final class RangeTask implements Participant {
     /** For its successors, once it is closed. */
     private List<Ancestor> ancestors = List.of();
 
+    private long startOffset;
     private boolean reportedLanded;
     private boolean requestsHaveEnded;
     private boolean leavesRequestsOpen;
@@ -218,10 +221,24 @@ public final class RangeTask implements Participant {
         if (processor != null) {
             processor.tick();
             rewindIfPaused();
+            timeTakeover(processor);
             if (processor.state().hasLanded() && !reportedLanded && phase == Phase.OPEN) {
                 reportedLanded = true;
                 log.landed(processor.state().lineage().bytes());
                 taskContext.reportSoon().run();
+            }
+        }
+    }
+
+    private void timeTakeover(RangeProcessor open) {
+        TakeoverLog takeover = open.state().takeover();
+        if (phase == Phase.OPEN
+                && takeover.isOpen()
+                && open.checkpoints().counted().totalOffset() > startOffset) {
+            takeover.reached(TakeoverLog.Step.FIRST_COMMIT);
+            long nowMillis = taskContext.termContext().ports().loop().wallMillis();
+            if (open.state().isWarm() && behindMillis(nowMillis) < MILLIS_BEHIND_WHEN_CAUGHT_UP) {
+                takeover.reached(TakeoverLog.Step.CAUGHT_UP);
             }
         }
     }
@@ -256,9 +273,7 @@ public final class RangeTask implements Participant {
         if (phase != Phase.CLOSED) {
             phase = Phase.CLOSED;
             log.released(grant, closing);
-            if (taskContext.termContext().features().has(Feature.WRITTEN_KEYS)) {
-                ancestors = processor().state().ancestry().handOn();
-            }
+            ancestors = processor().state().ancestry().handOn();
         }
         Optional<BroadcastPast> detailedPast =
                 closing.broadcastPast().flatMap(processor().tables()::inDetail);
@@ -296,6 +311,14 @@ public final class RangeTask implements Participant {
     /** Only an open epoch may answer reads: a released one would answer from the past. */
     public Optional<RangeProcessor> whileOpen() {
         return phase == Phase.OPEN ? Optional.of(processor()) : Optional.empty();
+    }
+
+    /** The open epoch that has a key, if one of these does. */
+    public static Optional<RangeProcessor> ownerAmong(Collection<RangeTask> ranges, int partition, int hash) {
+        return ranges.stream()
+                .filter(range -> range.range().contains(partition, hash))
+                .flatMap(range -> range.whileOpen().stream())
+                .findFirst();
     }
 
     /** See {@link RangeCheckpoints#stored}. */
@@ -461,7 +484,7 @@ public final class RangeTask implements Participant {
                         taskContext.inputs().layout(),
                         queues,
                         progress);
-        if (merged != null && lookups != null && taskContext.stages().layout().hasTimers(range().partition())) {
+        if (merged != null && lookups != null) {
             lookups.turns().arrivals().ifPresent(merged::orderBy);
         }
         InputClock clock = InputTime.newClock(taskContext, queues);
@@ -488,6 +511,7 @@ public final class RangeTask implements Participant {
                 progress,
                 lookups);
         phase = Phase.OPEN;
+        startOffset = start.totalOffset();
         log.begins(grant, start, state.bytesLeft());
         // Whoever closes this term needs the epoch's checkpoint before any of its sections.
         taskContext.committer().restateSoon();
@@ -501,7 +525,7 @@ public final class RangeTask implements Participant {
     private void startSources(
             Checkpoint start, Frontier.Reader marks, Frontier.InputTimes inputTimes, @Nullable RangeLookups lookups) {
         JobTopology layout = taskContext.inputs().layout();
-        sources = start.sources(layout.locate(range().partition()).index())
+        sources = start.sources(layout.ids().indexOf(range().partition()))
                 .map(source -> new SourceReader(
                         taskContext,
                         start,

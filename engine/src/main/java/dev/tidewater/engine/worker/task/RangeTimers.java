@@ -72,6 +72,9 @@ final class RangeTimers implements TimerSchedule {
     private int lastFiredGrain;
     private long frozenTurnMillis = Long.MAX_VALUE;
 
+    /** No timer in processing time that was due when it was set, by this owner or an earlier one, is later than this. */
+    private long dueWhenSetMillis;
+
     RangeTimers(
             TaskContext taskContext,
             Slice slice,
@@ -85,6 +88,7 @@ final class RangeTimers implements TimerSchedule {
         this.backend = backend;
         this.changes = changes;
         this.clock = taskContext.stages().clock();
+        this.dueWhenSetMillis = clock.nowMillis();
         Runnable wake = taskContext.wake();
         this.eventTime = new TimerQueue(backend, slice, Line.EVENT_TIME, TimerFilter.ALL, clock, wake);
         this.newQueue = filter -> new TimerQueue(backend, slice, Line.PROCESSING_TIME, filter, clock, wake);
@@ -190,6 +194,11 @@ final class RangeTimers implements TimerSchedule {
         long nowMillis = clock.nowMillis();
         return afterInput.earliestMillis() <= nowMillis
                 && afterInput.firstDue(nowMillis).isPresent();
+    }
+
+    /** Whether a join holds no event, or else whether no work is left that a call has put off to a timer for the present. */
+    boolean hasFinishedWhatWasDue() {
+        return join == null ? prompt.earliestMillis() > dueWhenSetMillis : holding() == Holding.NONE;
     }
 
     /** No timer that waits for the input is before this. */
@@ -354,6 +363,9 @@ final class RangeTimers implements TimerSchedule {
             onRemoved(line, key.hash(), name);
         } else {
             agendaOf(line).onSet(grain, name, hold);
+            if (line == Line.PROCESSING_TIME && timer.atMillis() <= clock.nowMillis()) {
+                dueWhenSetMillis = Math.max(dueWhenSetMillis, timer.atMillis());
+            }
             if (line == Line.PROCESSING_TIME && afterInput != null) {
                 afterInput.onSet(grain, name, hold);
             }

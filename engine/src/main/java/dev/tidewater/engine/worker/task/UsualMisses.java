@@ -1,22 +1,21 @@
 package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.engine.storage.cell.PageQuery;
-import dev.tidewater.engine.worker.state.KeyHandle;
 import dev.tidewater.engine.worker.state.Loaded;
-import dev.tidewater.engine.worker.state.StateBackend;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
  * Foresees where a call will miss on a key of which memory has nothing. After a move or a failover, and when a window closes, nearly
- * all such calls miss at the same names. Loading those before the call starts spares it from parking, which costs as much as several events.
- * They are loaded together, so that they share a round trip and any block that they have in common.
+ * all such calls miss at the same names.
  *
- * <p>Some calls are started at once as samples. What the last two samples had in common is what the others are given.
+ * <p>Some calls are started with nothing loaded, as samples. What the last two samples had in common is what the others are given. A sample
+ * holds its range up, so they are few unless calls are parked anyway.
  */
 final class UsualMisses {
-    private static final int CALLS_PER_SAMPLE = 32;
+    private static final int KEYS_PER_SAMPLE = 1024;
+    private static final int KEYS_PER_SAMPLE_WHILE_CALLS_MISS = 32;
     private static final int MAX_MISSES = 6;
 
     /** What is loaded ahead goes through the cache, and is charged to no call. */
@@ -24,19 +23,54 @@ final class UsualMisses {
 
     private List<PageQuery> lastSample = List.of();
     private List<PageQuery> usual = List.of();
-    private int callsSinceSample;
+    private long usualBytes;
+    private int keysUntilSample = KEYS_PER_SAMPLE;
 
-    /** For a call that is about to start on such a key. */
-    OfCall newCall() {
-        callsSinceSample = (callsSinceSample + 1) % CALLS_PER_SAMPLE;
-        return new OfCall(callsSinceSample == 0 ? List.of() : usual);
+    /** Keys that have been left cold for a sample which has yet to start. */
+    private int samplesOwed;
+
+    List<PageQuery> queries() {
+        return usual;
     }
 
-    private void onSample(List<PageQuery> misses) {
-        usual = misses.stream()
-                .filter(miss -> lastSample.stream().anyMatch(last -> areAlike(miss, last)))
-                .toList();
-        lastSample = misses;
+    /** About what they bring. */
+    long bytes() {
+        return usualBytes;
+    }
+
+    /** Whether a cold key whose call is still to come should be left as it is, for a sample. */
+    boolean reservesForSample() {
+        boolean isDue = isSampleDue();
+        samplesOwed += isDue ? 1 : 0;
+        return isDue;
+    }
+
+    boolean owesSample() {
+        return samplesOwed > 0;
+    }
+
+    /** Whether a call that is about to start on a cold key, which nothing is loading, should be a sample. */
+    boolean wantsSample() {
+        if (samplesOwed == 0) {
+            return isSampleDue();
+        }
+        samplesOwed--;
+        return true;
+    }
+
+    /** Hears that a call other than a sample has missed, which may mean that the usual names have changed. */
+    void onUnforeseenMiss() {
+        keysUntilSample = Math.min(keysUntilSample, KEYS_PER_SAMPLE_WHILE_CALLS_MISS);
+    }
+
+    Sample newSample() {
+        return new Sample();
+    }
+
+    private boolean isSampleDue() {
+        boolean isDue = --keysUntilSample == 0;
+        keysUntilSample = isDue ? KEYS_PER_SAMPLE : keysUntilSample;
+        return isDue;
     }
 
     private static boolean areAlike(PageQuery one, PageQuery other) {
@@ -45,38 +79,25 @@ final class UsualMisses {
                 && Arrays.equals(one.until(), other.until());
     }
 
-    /** One call's part in this. It is a sample if nothing is foreseen for it. */
-    final class OfCall {
-        private final List<PageQuery> foreseen;
+    /** The misses of one call. */
+    final class Sample {
         private final List<PageQuery> missed = new ArrayList<>();
-        private int next;
-
-        private OfCall(List<PageQuery> foreseen) {
-            this.foreseen = foreseen;
-        }
-
-        /** The loads to make before the call starts. None is made twice, so the call starts however small the cache is. */
-        List<PageQuery> takeLoads(StateBackend backend, KeyHandle key) {
-            List<PageQuery> loads = new ArrayList<>(foreseen.size() - next);
-            while (next < foreseen.size()) {
-                PageQuery query = foreseen.get(next++).withKey(key.bytes());
-                if (!backend.knows(key, Loaded.NONE, query)) {
-                    loads.add(query);
-                }
-            }
-            return loads;
-        }
+        private long bytes;
 
         void onMissAnswered(PageQuery query, Loaded pages) {
             if (missed.size() < MAX_MISSES && pages.bytes() <= MAX_LOAD_BYTES) {
                 missed.add(query);
+                bytes += pages.bytes();
             }
         }
 
         void onEnded() {
-            if (foreseen.isEmpty()) {
-                onSample(List.copyOf(missed));
-            }
+            usual = missed.stream()
+                    .filter(miss -> lastSample.stream().anyMatch(last -> areAlike(miss, last)))
+                    .toList();
+            usualBytes = bytes;
+            lastSample = missed;
+            keysUntilSample = KEYS_PER_SAMPLE;
         }
     }
 }

@@ -28,7 +28,7 @@ public record TermContext(
     public static TermContext open(
             Ports ports, Settings settings, JobTopology layout, Admission admission, RpcEndpoint exchange) {
         FeatureGate features = new FeatureGate(layout.featureLevel());
-        LocalSstFiles localFiles = new LocalSstFiles(ports, settings, layout.instance(), admission.term(), features);
+        LocalSstFiles localFiles = new LocalSstFiles(ports, settings, layout.instance(), admission.term());
         return new TermContext(
                 ports,
                 settings,

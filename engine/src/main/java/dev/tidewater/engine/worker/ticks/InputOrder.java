@@ -8,6 +8,7 @@ import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.protocol.Topics;
 import dev.tidewater.engine.time.ProgressClock;
+import dev.tidewater.engine.time.ticks.LastTick;
 import dev.tidewater.engine.time.ticks.Tick;
 import java.util.function.LongSupplier;
 
@@ -22,16 +23,19 @@ public record InputOrder(
         LongSupplier brokersMillis,
         TableCuts cuts,
         TickPages ticks,
+        ClockFollower follower,
         CoverageSink coverage,
         Runnable wake) {
     public static InputOrder of(Ports ports, Topics topics, Job job, String instance, Runnable wake) {
         ProgressClock clock = new ProgressClock(ports.loop()::wallMillis, ports.loop()::nanos);
+        Partition ticks = new Partition(topics.ticks(), 0);
         return new InputOrder(
                 ports.loop(),
                 clock,
                 ports.log()::nowMillis,
                 new TableCuts(ports, job, clock, wake),
-                new TickPages(ports, new Partition(topics.ticks(), 0), instance),
+                new TickPages(ports, ticks, instance),
+                new ClockFollower(new LastTick(ports.log(), ticks), instance, clock),
                 ports.witness(),
                 wake);
     }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class SourceWindows {
     private final LongUnaryOperator ticksCountFrom;
 
     private final SeenEnds ends = new SeenEnds();
+    private final TableReturns returns;
 
     /** They are as many as the records that the range has read and not processed, at most. */
     private final TreeMap<Long, Span> spans = new TreeMap<>();
@@ -61,6 +64,7 @@ final class SourceWindows {
             LongUnaryOperator ticksCountFrom) {
         this.ticksCountFrom = ticksCountFrom;
         this.order = order;
+        this.returns = new TableReturns(order.ticks(), partition);
         this.partition = partition;
         this.needsCuts = needsCuts;
         this.position = position;
@@ -161,14 +165,17 @@ final class SourceWindows {
         Optional<Reading> lacked = offset >= forgottenBefore ? ends.lastWithout(offset, leaderEpoch) : Optional.empty();
         RecordWindow own = ownWindow(offset, lacked, end.answered(), last, found == null ? TableCut.NONE : found.cut());
         long untilOffset = Math.min(readUntil, end.offset());
-        if (!own.isGap()) {
+        boolean isRecent =
+                TickWindow.isPrompt(last.progressMillis(), order.clock().nowMillis());
+        if (!own.isGap() && (isRecent || missingFrom(own.cut()).isEmpty())) {
             add(offset, untilOffset, own);
             return;
         }
         isSearching = true;
-        Runnable search = () -> search(offset, leaderEpoch, untilOffset, own, last.progressMillis());
-        if (lacked.filter(it -> last.moment().nanos() - it.moment().nanos() <= PROMPT_NANOS)
-                .isPresent()) {
+        Runnable search = () -> search(offset, leaderEpoch, untilOffset, own, last.progressMillis(), end.poll());
+        if (own.isGap()
+                && lacked.filter(it -> last.moment().nanos() - it.moment().nanos() <= PROMPT_NANOS)
+                        .isPresent()) {
             // Either the machine's time of day was set, or it was suspended. Ticks show which, and the one with this
             // record may be yet to come.
             order.loop().schedule(PROMPT_NANOS, search);
@@ -177,17 +184,46 @@ final class SourceWindows {
         }
     }
 
-    private void search(long offset, int leaderEpoch, long untilOffset, RecordWindow own, long cutMillis) {
-        long fromMillis = ticksCountFrom.applyAsLong(offset);
-        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, fromMillis, lastPage, near -> {
+    private void search(long offset, int leaderEpoch, long untilOffset, RecordWindow own, long cutMillis, long poll) {
+        readTicks(offset, leaderEpoch, ticks -> {
+            TableCut ownLater = needsCuts ? order.cuts().firstFrom(poll) : TableCut.NONE;
+            RecordWindow window = ticks.narrow(own, cutMillis, ownLater, needsCuts);
+            if (window.isGap()
+                    && !ticks.hasTheRecord()
+                    && !order.ticks().isOutOfReach()
+                    && TickWindow.isPrompt(own.byMillis(), order.clock().nowMillis())) {
+                // Quiet ends are not written again, so the last tick that lacks the record comes only with the first
+                // that has it.
+                order.loop()
+                        .schedule(Tick.INTERVAL, () -> search(offset, leaderEpoch, untilOffset, own, cutMillis, poll));
+                return;
+            }
             isSearching = false;
-            lastPage = near.page();
-            TickWindow ticks = new TickWindow(near.ticks(), partition, offset, leaderEpoch, order.clockAheadMillis());
-            RecordWindow window = ticks.narrow(own, cutMillis, needsCuts);
             order.coverage().saw(window.isGap() ? CoverageMark.RECORD_IN_A_GAP : CoverageMark.WINDOW_READ_FROM_TICKS);
             add(offset, Math.min(untilOffset, ticks.untilOffset()), window);
             order.wake().run();
         });
+    }
+
+    /** Finds those around a record's arrival, and for a table that did not answer then, the next that have it. */
+    private void readTicks(long offset, int leaderEpoch, Consumer<TickWindow> then) {
+        long fromMillis = ticksCountFrom.applyAsLong(offset);
+        Function<TickSearch.Found, TickWindow> windowOf =
+                found -> new TickWindow(found.ticks(), partition, offset, leaderEpoch, order.clockAheadMillis());
+        TickSearch.run(order.ticks(), partition, offset, leaderEpoch, fromMillis, lastPage, near -> {
+            lastPage = near.page();
+            TickWindow ticks = windowOf.apply(near);
+            List<String> missing = ticks.hasTheRecord() ? missingFrom(ticks.firstCut()) : List.of();
+            if (missing.isEmpty()) {
+                then.accept(ticks);
+            } else {
+                returns.addTo(near, offset, leaderEpoch, missing, fromMillis, all -> then.accept(windowOf.apply(all)));
+            }
+        });
+    }
+
+    private List<String> missingFrom(TableCut cut) {
+        return needsCuts ? order.cuts().missingFrom(cut) : List.of();
     }
 
     /** @param last when it had both the record and the cut */

@@ -81,6 +81,28 @@ public final class TableCuts {
         return entry == null ? TableCut.NONE : entry.getValue().known();
     }
 
+    /** The topics of the tables that it has ever confirmed, and that a cut lacks. */
+    List<String> missingFrom(TableCut cut) {
+        return byPoll.isEmpty()
+                ? List.of()
+                : byPoll.lastEntry().getValue().known().tables().stream()
+                        .map(TableCut.Table::topic)
+                        .filter(topic -> !cut.names(topic))
+                        .toList();
+    }
+
+    /** Each table as the first poll found it that had it, from a given one on. */
+    TableCut firstFrom(long poll) {
+        TableCut first = TableCut.NONE;
+        for (Found found : byPoll.tailMap(poll).values()) {
+            first = first.orElse(found.cut());
+            if (first.tables().size() == tables.size()) {
+                break;
+            }
+        }
+        return first;
+    }
+
     @Nullable
     Found foundBy(long poll) {
         Map.Entry<Long, Found> entry = byPoll.ceilingEntry(poll);

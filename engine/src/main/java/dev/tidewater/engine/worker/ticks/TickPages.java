@@ -65,6 +65,10 @@ public final class TickPages {
         this.log = log;
     }
 
+    boolean isOutOfReach() {
+        return hasGivenUp;
+    }
+
     long firstPage() {
         return extent.start() / TICKS_PER_PAGE;
     }

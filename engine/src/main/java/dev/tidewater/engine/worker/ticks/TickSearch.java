@@ -5,6 +5,7 @@ import dev.tidewater.engine.time.ticks.Tick;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -22,12 +23,11 @@ final class TickSearch {
     record Found(List<Tick> ticks, long page) {}
 
     private final TickPages pages;
-    private final Partition partition;
-    private final long offset;
-    private final int leaderEpoch;
+    private final Predicate<Tick> isSought;
     private final long fromMillis;
     private final Consumer<Found> then;
     private boolean isExtentFresh;
+    private boolean readsEveryPage;
 
     /** No tick up to the first of these pages has the record, and the second is the first known to have one. */
     private long lacking;
@@ -35,13 +35,10 @@ final class TickSearch {
     private long having;
     private long stride;
 
-    private TickSearch(
-            TickPages pages, Partition partition, long offset, int leaderEpoch, long fromMillis, Consumer<Found> then) {
-        this.fromMillis = fromMillis;
+    private TickSearch(TickPages pages, Predicate<Tick> isSought, long fromMillis, Consumer<Found> then) {
         this.pages = pages;
-        this.partition = partition;
-        this.offset = offset;
-        this.leaderEpoch = leaderEpoch;
+        this.isSought = isSought;
+        this.fromMillis = fromMillis;
         this.then = then;
     }
 
@@ -58,11 +55,11 @@ final class TickSearch {
             long fromMillis,
             long fromPage,
             Consumer<Found> then) {
-        TickSearch search = new TickSearch(pages, partition, offset, leaderEpoch, fromMillis, then);
+        TickSearch search = new TickSearch(pages, tick -> tick.has(partition, offset, leaderEpoch), fromMillis, then);
         if (fromPage == FROM_THE_END) {
             search.beginAfresh();
         } else {
-            search.begin(fromPage);
+            search.begin(pages.firstPage(), fromPage);
         }
     }
 
@@ -90,13 +87,22 @@ final class TickSearch {
         });
     }
 
-    private void beginAfresh() {
-        isExtentFresh = true;
-        pages.refresh(() -> begin(FROM_THE_END));
+    /** Finds the first ticks from a page on that pass a test. It skips no page with ticks, since later ones may fail it again. */
+    static void findNext(
+            TickPages pages, Predicate<Tick> isSought, long fromMillis, long firstPage, Consumer<Found> then) {
+        TickSearch search = new TickSearch(pages, isSought, fromMillis, then);
+        search.isExtentFresh = true;
+        search.readsEveryPage = true;
+        pages.refresh(() -> search.begin(firstPage, firstPage));
     }
 
-    private void begin(long fromPage) {
-        lacking = pages.firstPage() - 1;
+    private void beginAfresh() {
+        isExtentFresh = true;
+        pages.refresh(() -> begin(pages.firstPage(), FROM_THE_END));
+    }
+
+    private void begin(long firstPage, long fromPage) {
+        lacking = firstPage - 1;
         having = pages.lastPage() + 1;
         stride = 1;
         probe(fromPage);
@@ -109,10 +115,10 @@ final class TickSearch {
         }
         long page = Math.clamp(wish, lacking + 1, having - 1);
         pages.page(page, ticks -> {
-            boolean has =
-                    ticks.stream().filter(this::counts).anyMatch(tick -> tick.has(partition, offset, leaderEpoch));
+            boolean has = ticks.stream().filter(this::counts).anyMatch(isSought);
             having = has ? page : having;
             lacking = has ? lacking : page;
+            stride = readsEveryPage && !ticks.isEmpty() ? 1 : stride;
             long step = Math.min(stride, (having - lacking) / 2);
             stride = Math.min(2 * stride, Integer.MAX_VALUE);
             probe(has ? page - step : page + step);

@@ -43,6 +43,10 @@ final class TickWindow {
         return millis <= afterMillis + SourceTime.PROMPT_MILLIS;
     }
 
+    boolean hasTheRecord() {
+        return !having.isEmpty();
+    }
+
     /** The records from here on arrived later. */
     long untilOffset() {
         return having.stream().mapToLong(tick -> tick.endOf(partition)).min().orElse(Long.MAX_VALUE);
@@ -53,8 +57,9 @@ final class TickWindow {
      * range's own.
      *
      * @param ownCutMillis when the range's own cut was answered
+     * @param ownLater the first that the range's worker has found of each table since it had the record
      */
-    RecordWindow narrow(RecordWindow own, long ownCutMillis, boolean needsCuts) {
+    RecordWindow narrow(RecordWindow own, long ownCutMillis, TableCut ownLater, boolean needsCuts) {
         long ticksAfter = lacking.stream().mapToLong(this::afterMillisOf).max().orElse(WatermarkRule.NONE);
         long ticksBy = having.stream().mapToLong(this::byMillisOf).min().orElse(NEVER);
         boolean doClocksAgree = Math.max(ticksAfter, own.afterMillis()) <= Math.min(ticksBy, own.byMillis());
@@ -66,13 +71,19 @@ final class TickWindow {
         if (needsCuts && (areTicksPrompt || !isOwnPrompt)) {
             cut = areTicksPrompt == isOwnPrompt ? cut().earlierOf(own.cut()) : cut();
         }
-        return new RecordWindow(
+        RecordWindow window = new RecordWindow(
                 after,
                 by,
                 !isOwnPrompt && !areTicksPrompt,
                 needsCuts ? own.cutBefore().laterOf(cutBefore()) : own.cutBefore(),
                 cut,
                 doClocksAgree ? troubleMillis(by) : WatermarkRule.NONE);
+        return needsCuts ? window.endingBy(firstCut().earlierOf(ownLater)) : window;
+    }
+
+    /** Each table as the first tick found it that has both it and the record. */
+    TableCut firstCut() {
+        return earliestOf(having);
     }
 
     private long afterMillisOf(Tick tick) {
@@ -101,7 +112,11 @@ final class TickWindow {
 
     /** A table that the first tick left out may come from another, unless that would make its version too late. */
     private TableCut cut() {
-        return (prompt.isEmpty() ? having : prompt).stream().map(Tick::cut).reduce(TableCut.NONE, TableCut::earlierOf);
+        return earliestOf(prompt.isEmpty() ? having : prompt);
+    }
+
+    private static TableCut earliestOf(List<Tick> ticks) {
+        return ticks.stream().map(Tick::cut).reduce(TableCut.NONE, TableCut::earlierOf);
     }
 
     /** The last tick that lacks the record may still have found its tables after the record had come. One that had ended before it began has not. */

@@ -19,6 +19,7 @@ class LoadPolicyTest {
     private final List<Integer> sizes = new ArrayList<>(List.of(10));
     private long seconds;
     private int floor;
+    private int machines = Integer.MAX_VALUE;
 
     @Test
     void followsAnEveningAnOutageAndASlowReleaseWithinAMinuteAndCheaply() {
@@ -111,6 +112,24 @@ class LoadPolicyTest {
     }
 
     @Test
+    void aBlockedJobKeepsItsWorkersButStopsAskingForThoseThatHaveNotCome() {
+        machines = 12;
+        assertThat(run(61, _ -> new Workload(7, 3000, 0, 10, 1, Condition.BEHIND)))
+                .isEqualTo(17);
+        assertThat(run(600, _ -> new Workload(10, 0, 0, 10, 0, Condition.BEHIND)))
+                .as("while the other ranges need more")
+                .isEqualTo(17);
+        assertThat(run(600, _ -> new Workload(0, 0, 0, 0, 0, Condition.BLIND))).isEqualTo(17);
+
+        assertThat(run(66, _ -> new Workload(0, 0, 0, 0, 0, Condition.BEHIND))).isEqualTo(12);
+
+        machines = 8;
+        assertThat(run(600, _ -> new Workload(0, 0, 0, 0, 0, Condition.BEHIND)))
+                .as("since those that have failed are still wanted")
+                .isEqualTo(12);
+    }
+
+    @Test
     void afterAnOutageTheCalmBeginsWhenSendersHaveHadTimeToComeBack() {
         run(1800, _ -> new Workload(0, 0, 0, 0, 0, Condition.BLIND));
 
@@ -153,7 +172,7 @@ class LoadPolicyTest {
         for (long end = seconds + duration; seconds < end; seconds++) {
             long nanos = Duration.ofSeconds(seconds).toNanos();
             policy.observe(nanos, bySize.apply(sizes.getLast()));
-            int advice = policy.advise(nanos, sizes.getLast(), floor);
+            int advice = policy.advise(nanos, sizes.getLast(), Math.min(sizes.getLast(), machines), floor);
             if (advice != sizes.getLast()) {
                 sizes.add(advice);
             }

@@ -71,7 +71,8 @@ enum LoadTrace {
             int working = Math.min(wanted[second], wanted[Math.max(0, second - SECONDS_TO_START_A_MACHINE)]);
             long nanos = Duration.ofSeconds(second).toNanos();
             policy.observe(nanos, fleet.step(nanos, working, events, secondsPerEvent, !isOutage(second, 0)));
-            wanted[second + 1] = isOutage(second, 0) ? wanted[second] : policy.advise(nanos, wanted[second], 0);
+            wanted[second + 1] =
+                    isOutage(second, 0) ? wanted[second] : policy.advise(nanos, wanted[second], working, 0);
             double perfect = Math.ceil(USUAL_WORKERS * dearness(second) * (this == DRIFT ? 1 + drift : level(second)));
             boolean isBehind = fleet.waiting() > 10 * BASE * (this == BATCHES ? 8 : 1);
             tally.add(wanted[second], wanted[second + 1], perfect, isBehind, isOutage(second, 40));

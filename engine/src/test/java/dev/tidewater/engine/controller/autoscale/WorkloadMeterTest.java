@@ -52,6 +52,16 @@ class WorkloadMeterTest {
     }
 
     @Test
+    void whatArrivesForABlockedRangeIsNoWork() {
+        Reading starved = reading(0, 100, 5000, 1_000_000, Wait.TURN);
+
+        Workload load = measure(
+                0, new Reading(0, starved.worker(), Readings.blocked(starved.status()), starved.demand(), false));
+
+        assertThat(load).isEqualTo(new Workload(0, 0, 0, 0, 0, Condition.BEHIND));
+    }
+
+    @Test
     void aHotKeyAsksForOneWorkerAndPassesOnNoMoreThanThatCanDo() {
         Demand hot = new Demand(
                 new Epoch(1), List.of(0L), 0, List.of(new Demand.HotKey(7, 60_000, MILLISECOND)), 600_000, 1_000_000);
@@ -62,6 +72,17 @@ class WorkloadMeterTest {
 
         assertThat(load.work()).isCloseTo(LoadPolicy.BUSY_SHARE + 0.1, within(1e-9));
         assertThat(load.backlog()).isZero();
+    }
+
+    @Test
+    void aWorkerThatOneKeyFillsDoesNotMakeMostWorkersFull() {
+        Reading full = reading(0, 600, 2000, 1_000_000, Wait.TURN);
+        Reading other = reading(1, 900, 1000, 10_000, Wait.TURN);
+        assertThat(measure(0, full, other).fullShare()).isCloseTo(0.75, within(1e-9));
+
+        Reading ofOneKey = new Reading(0, full.worker(), full.status(), full.demand(), true);
+
+        assertThat(measure(1, ofOneKey, other).fullShare()).isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.SharedLogs;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
@@ -96,6 +97,16 @@ class StageTrimmerTest {
     void nothingGoesWhileSomeKeysHaveNoCheckpoint() {
         trimmer.trimIfDue(LAYOUT, List.of(at(1, UPPER, 100)), List.of(), _ -> 0);
         assertThat(trims).isEmpty();
+    }
+
+    @Test
+    void aSharedLogIsTrimmedBehindAllItsPartitionsAndTheirFallbacks() {
+        JobTopology layout = LAYOUT.withHomes(1, 4).with(1, new SharedLogs(4, 2));
+        List<Checkpoint> roots = List.of(at(1, Slice.ALL, 100), at(2, Slice.ALL, 98), at(3, Slice.ALL, 100));
+        trimmer.trimIfDue(layout, roots, List.of(at(2, UPPER, 96)), _ -> 100);
+
+        // The second log has a partition with no checkpoint.
+        assertThat(trims).containsExactly(BETWEEN_STAGES + " to 93", BETWEEN_STAGES + " to 96");
     }
 
     @Test

@@ -458,6 +458,51 @@ class GraphDiffTest {
                         .isPresent());
     }
 
+    @Test
+    void aNewJoinOfTablesNeedsBothFromTheirStart() {
+        Job running = joining("priced", reading("rows"));
+        Function<Boolean, Job> withJoin = readsAgain -> job(pipeline -> {
+            Table<String, String> rows = pipeline.table(reading("rows"));
+            Table<String, String> left =
+                    readsAgain ? pipeline.table(reading("rows").named("again")) : rows;
+            left.join("j", pipeline.table(reading("plans")), row -> row, String::concat, Codecs.STRING)
+                    .to(Output.upserts("joined", Codecs.STRING, Codecs.STRING));
+            return joined("priced", pipeline.from(reading("in")), rows);
+        });
+
+        assertThat(obstacle(running, withJoin.apply(false))).contains("lacks all the rows which stage rows has read");
+        assertThat(obstacle(running, withJoin.apply(true), Map.of("again", StartKind.EARLIEST)))
+                .isEmpty();
+    }
+
+    @Test
+    void aKeptRankingOfATableKeepsItsSource() {
+        Function<Stage.Builder<String, String>, Job> ranking = rows -> job(pipeline -> pipeline.table(rows)
+                .topN("top", 3, row -> row, Codecs.STRING, String::length)
+                .map(Object::toString));
+        Job running = ranking.apply(reading("rows"));
+        Job renamed = ranking.apply(reading("rows").named("new"));
+
+        assertThat(obstacle(running, ranking.apply(reading("others")), Map.of()))
+                .contains("would keep the rows from stage rows, which no longer feeds it");
+        assertThat(obstacle(running, renamed, Map.of("new", StartKind.RESUME))).isEmpty();
+    }
+
+    @Test
+    void aFunctionCannotBecomeAJoinOfTablesUnderItsName() {
+        Job running = job(pipeline -> pipeline.table(reading("a"))
+                .changes()
+                .connect(pipeline.table(reading("b")).changes())
+                .process("j", (_, _, _, _) -> {}));
+        Pipeline next = new Pipeline();
+        next.table(reading("a"))
+                .join("j", next.table(reading("b")), String::concat, Codecs.STRING)
+                .to(OUT);
+
+        assertThat(obstacle(running, next.job(), Map.of()))
+                .contains("would gain an operator whose tables lack all the rows");
+    }
+
     private static Job joining(String name, Stage.Builder<String, String> table) {
         return job(pipeline -> joined(name, pipeline.from(reading("in")), pipeline.table(table)));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Slice;
+import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
 import dev.tidewater.engine.port.memory.MemoryDisk;
@@ -43,6 +44,73 @@ class SstFilesTest {
             Page page = files.read(layers, Cells.point("key-7", Cells.name("slots", 500)));
             assertThat(Cells.describe(page)).hasSize(1);
             assertThat(files.storeReads()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void anotherKeysLateWriteDoesNotCutReadAheadShort() throws IOException {
+        SstView history = foldAllKeys("history", "slots", 20);
+        List<byte[]> groups = List.of(
+                Cells.group("key-6", Cells.filled("slots", 3, 4, new byte[] {6})),
+                Cells.group("key-7", Cells.filled("slots", 5, 6, new byte[] {7})));
+        SstView late = SstView.of(
+                files.fold("late", ColumnFamily.ENTRIES, Slice.ALL, groups).orElseThrow());
+
+        Page page = files.read(
+                List.of(late, history),
+                Cells.point("key-7", Cells.name("slots", 2)).withAheadBytes(150));
+
+        assertThat(Cells.describe(page))
+                .hasSizeGreaterThan(5)
+                .containsAll(Cells.describe(Cells.filled("slots", 5, 6, new byte[] {7})));
+    }
+
+    @Test
+    void aBatchAnnouncesTheVeryBlocksThatItThenReads() throws IOException {
+        List<Extent> announced = new ArrayList<>();
+        List<Extent> read = new ArrayList<>();
+        List<SstView> layers = List.of(foldAllKeys("history", "slots", SLOTS));
+        SstFiles watched = new SstFiles(new WatchedDisk(disk, announced, read), store, 1024, 1 << 20);
+        watched.markLocal(layers.getFirst());
+        List<PageQuery> queries = List.of(
+                Cells.point("key-7", Cells.name("slots", 500)).withAheadBytes(1),
+                Cells.restOfState("key-8", Cells.name("slots", 0), 64 << 10));
+
+        SstFiles.LoadBatch batch = watched.newBatch();
+        queries.forEach(query -> batch.announce(layers, query));
+        read.clear();
+        for (PageQuery query : queries) {
+            assertThat(batch.load(layers, query)).isNotEmpty();
+        }
+
+        assertThat(announced).hasSize(2).isSubsetOf(read);
+    }
+
+    private record WatchedDisk(Disk disk, List<Extent> announced, List<Extent> read) implements Disk {
+        @Override
+        public void willRead(String name, long position, int length) {
+            announced.add(new Extent(position, length));
+        }
+
+        @Override
+        public byte[] read(String name, long position, int length) throws IOException {
+            read.add(new Extent(position, length));
+            return disk.read(name, position, length);
+        }
+
+        @Override
+        public void write(String name, long position, byte[] bytes, int length) throws IOException {
+            disk.write(name, position, bytes, length);
+        }
+
+        @Override
+        public void delete(String name) throws IOException {
+            disk.delete(name);
+        }
+
+        @Override
+        public List<String> list() throws IOException {
+            return disk.list();
         }
     }
 

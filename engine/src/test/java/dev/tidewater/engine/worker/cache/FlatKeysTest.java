@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,11 +97,44 @@ class FlatKeysTest {
 
     @Test
     void aLargeKeyStaysOpenAndIsFlatAgainOnceItIsSmall() {
-        call(state -> meter(state, 7, "x".repeat(FlatPages.MAX_BYTES)));
+        call(state -> meter(state, 7, "x".repeat(3 * FlatPages.MAX_BYTES)));
         assertThat(key.flat()).isNull();
 
         call(state -> meter(state, 7, "x"));
         assertThat(key.flat()).isNotNull();
+    }
+
+    @Test
+    void aKeyThatHasGrownBeyondTheLimitStaysOpenOnlyIfItKeepsUsingItsPages() {
+        call(state -> LongStream.range(0, 100).forEach(slot -> meter(state, slot, "x".repeat(50))));
+        for (long slot = 0; slot < 100; slot++) {
+            long at = slot / 5;
+            call(state -> meter(state, at, "y".repeat(50)));
+            assertThat(key.flat()).hasSizeGreaterThan(FlatPages.MAX_BYTES);
+        }
+
+        LongStream.range(0, 20).forEach(at -> call(state -> meter(state, 5 * at, "z".repeat(50))));
+
+        assertThat(key.flat()).isNull();
+    }
+
+    @Test
+    void aKeySaysUpToWhichCommitItsWritesHaveLeftMemory() {
+        call(state -> state.state(VALUE).set("one"));
+        long written = commit;
+        cache.onFlushed(commit++);
+        assertThat(cache.evictedThrough(KEY)).isZero();
+
+        key.setRetained(true);
+        memory.account(4 * BUDGET_BYTES);
+        memory.sweep();
+        assertThat(cache.evictedThrough(KEY)).isEqualTo(written);
+
+        key.setRetained(false);
+        memory.sweep();
+        memory.sweep();
+        assertThat(cache.open(KEY)).isNotSameAs(key);
+        assertThat(cache.evictedThrough(KEY)).isEqualTo(written);
     }
 
     @Test

@@ -42,11 +42,11 @@ class CommitSchedulerTest {
     @Test
     void hopsAreQuickOnlyWhileCommitsPublishFewBatches() {
         CommitScheduler hopping = new CommitScheduler(Duration.ofMillis(25), true, 0);
-        IntStream.range(0, 100).forEach(_ -> hopping.onSealed(0, 0, 4));
+        IntStream.range(0, 100).forEach(_ -> hopping.onSealed(0, 0, 4 * 200_000));
         hopping.onAdvanced(1);
         assertThat(hopping.dueNanos(FINISHED, 1)).isEqualTo(2_000_000);
 
-        hopping.onSealed(0, 0, 960);
+        hopping.onSealed(0, 0, 960 * 200_000);
         hopping.onAdvanced(1);
         assertThat(hopping.dueNanos(FINISHED, 1)).isEqualTo(12_500_000);
         assertThat(hopping.hopNanos()).isEqualTo(hopping.roundNanos());

@@ -87,7 +87,7 @@ class LazyWatermarkTest {
                     zeros,
                     until,
                     log.size());
-            queue.offer(new InputBatch(0, 1, 0, 0, 0, from, records, hashes, 0));
+            queue.offer(new InputBatch(0, 1, 0, 0, 0, from, from, records, hashes, 0));
         }
 
         void process() {
@@ -220,7 +220,7 @@ class LazyWatermarkTest {
                         .as(run)
                         .isEqualTo(!queue.isEmpty() && expected[at + 1] > expected[at]);
             case 4 ->
-                queue.lookAhead(_ -> true, (batch, index, _, before, _) -> {
+                queue.lookAhead(RangeInput.Seeker.CALLS, _ -> true, (batch, index, _, before, _) -> {
                     int offset = (int) batch.records().offsets()[index];
                     long own = log.get(offset).millis();
                     assertThat(before.hasReached(own)).as(run).isEqualTo(own <= expected[offset]);

@@ -25,8 +25,9 @@ class RowChoiceTest {
     private final MemoryState state = new MemoryState();
     private final RowHistory history = RowHistory.of(state);
     private Optional<JoinOrder> order = Optional.empty();
+    private long wallMillis = READ_MILLIS;
     private final JoinRule rule = new JoinRule(
-            new ProgressClock(() -> READ_MILLIS, () -> 0),
+            new ProgressClock(() -> wallMillis, () -> 0),
             () -> READ_MILLIS,
             () -> LOAD_START_MILLIS,
             () -> order,
@@ -79,6 +80,17 @@ class RowChoiceTest {
 
         assertThat(rowOf(event)).isZero();
         order = Optional.of(JoinOrder.STAMPS);
+        assertThat(rowOf(event)).isOne();
+    }
+
+    @Test
+    void onlyALongLeapOfTheClockMakesTheOrderOfArrivalUnknown() {
+        change(seen(4_000, 8_000));
+        SourceTime event = seen(5_000, 5_000);
+
+        wallMillis += 6;
+        assertThat(rowOf(event)).isZero();
+        wallMillis += 60_000;
         assertThat(rowOf(event)).isOne();
     }
 

@@ -15,7 +15,6 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.OutputDoubt.Kind;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -91,7 +90,7 @@ final class AgingRange implements Tasks {
         };
         this.ports = new Ports(loop, null, null, this, disk, store, new Random(1));
         this.settings = withFilesOf(fileBytes);
-        this.localFiles = new LocalSstFiles(ports, settings, "job", new Term(1), new FeatureGate(0));
+        this.localFiles = new LocalSstFiles(ports, settings, "job", new Term(1));
         this.slots = slots;
         begin(Checkpoint.empty(new Epoch(1), Range.whole(0), 0));
         IntStream.range(0, meterCount).forEach(_ -> meters.add(new TreeMap<>()));
@@ -207,7 +206,7 @@ final class AgingRange implements Tasks {
                 .files()
                 .fold("flush-" + flushes++, ColumnFamily.ENTRIES, Slice.ALL, List.of(groups.toArray()))
                 .orElseThrow();
-        lineage.snapshotSaved(List.of(SstView.of(file)), flushes);
+        lineage.snapshotSaved(List.of(SstView.of(file)), flushes, flushes);
         return file.size();
     }
 

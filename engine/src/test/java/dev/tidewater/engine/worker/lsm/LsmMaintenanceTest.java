@@ -14,7 +14,6 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.storage.cell.CellNames;
@@ -25,6 +24,7 @@ import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.sst.ColumnFamily;
+import dev.tidewater.engine.storage.sst.SstView;
 import dev.tidewater.engine.wire.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +58,7 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
     private final List<Runnable> longMerges = new ArrayList<>();
     private final TermCounters counters = new TermCounters();
     private final Ports ports = new Ports(this, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final LocalSstFiles localFiles = new LocalSstFiles(ports, SETTINGS, "job", new Term(1), new FeatureGate(0));
+    private final LocalSstFiles localFiles = new LocalSstFiles(ports, SETTINGS, "job", new Term(1));
     private final RangeManifest lineage = new RangeManifest(
             Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
             new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
@@ -123,6 +123,33 @@ class LsmMaintenanceTest implements Loop, Tasks, LsmMaintenance.Listener {
         assertThat(lineage.recent()).hasSize(3);
         assertThat(localFiles.settledBelow())
                 .isEqualTo(2L * ColumnFamily.ofState().size());
+    }
+
+    @Test
+    void aReadThatNeedsOnlyEarlyCommitsPassesOverLaterSnapshots() {
+        snapshot("cold", 100);
+        List<SstView> first = lineage.layers();
+        snapshot("hot", 100);
+
+        assertThat(lineage.readableStateThrough(0)).isEmpty();
+        assertThat(lineage.readableStateThrough(1)).isEqualTo(first);
+        assertThat(lineage.readableStateThrough(2)).hasSize(2);
+    }
+
+    /** A purge may drop the repeated cells from the snapshot. */
+    @Test
+    void itDoesNotPassOverASpillThatRepeatsAnEarlierSnapshot() {
+        write("cold", 100);
+        assertThat(upkeep.snapshotIfDue(commit, true, false)).isTrue();
+        write("hot", 100);
+        upkeep.spill(commit, true);
+        runReady();
+        upkeep.parkSpilled();
+        assertThat(upkeep.flushParked((_, _) -> {}, false)).isTrue();
+        runReady();
+
+        assertThat(lineage.spilledRuns()).isEmpty();
+        assertThat(lineage.readableStateThrough(1)).hasSize(2).isEqualTo(lineage.layers());
     }
 
     /** Returns the task that writes the earlier one. */

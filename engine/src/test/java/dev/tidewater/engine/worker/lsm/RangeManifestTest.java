@@ -13,7 +13,6 @@ import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.port.memory.MemoryDisk;
 import dev.tidewater.engine.port.memory.MemoryStore;
 import dev.tidewater.engine.protocol.Admission;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
@@ -31,8 +30,7 @@ import org.junit.jupiter.api.Test;
 class RangeManifestTest implements Tasks {
     private final ManualLoop loop = new ManualLoop();
     private final Ports ports = new Ports(loop, null, null, this, new MemoryDisk(), new MemoryStore(), new Random(1));
-    private final LocalSstFiles localFiles =
-            new LocalSstFiles(ports, Settings.DEFAULTS, "job", new Term(1), new FeatureGate(0));
+    private final LocalSstFiles localFiles = new LocalSstFiles(ports, Settings.DEFAULTS, "job", new Term(1));
     private final RangeManifest lineage = new RangeManifest(
             Checkpoint.empty(new Epoch(1), Range.whole(0), 0),
             new Admission(new Term(1), 0, null, 0, 0, 0, TopicId.UNKNOWN),
@@ -44,9 +42,9 @@ class RangeManifestTest implements Tasks {
 
     @Test
     void noMergeCrossesThePlaceOfTheNextWorkingSet() {
-        lineage.snapshotSaved(List.of(older), 1);
+        lineage.snapshotSaved(List.of(older), 1, 1);
         lineage.reserveWorkingSet();
-        lineage.snapshotSaved(List.of(newer), 2);
+        lineage.snapshotSaved(List.of(newer), 2, 2);
         assertThat(lineage.barsMerges(newer)).isTrue();
 
         lineage.workingSetSaved(List.of(workingSet));
@@ -62,7 +60,7 @@ class RangeManifestTest implements Tasks {
     void aLostRunThatIsRewrittenMeanwhileKeepsItsDeletionsAndItsPlace() {
         SstView rewritten = layer("rewritten", ColumnFamily.ENTRIES);
         lineage.reserveWorkingSet();
-        lineage.snapshotSaved(List.of(newer), 1);
+        lineage.snapshotSaved(List.of(newer), 1, 1);
         assertThat(lineage.hasNothingBeneath(List.of(newer))).isFalse();
 
         lineage.mergeSaved(List.of(newer), List.of(rewritten));
@@ -73,14 +71,14 @@ class RangeManifestTest implements Tasks {
 
     @Test
     void aDeletionIsMergedAwayAfterADay() {
-        lineage.snapshotSaved(List.of(older), 1);
+        lineage.snapshotSaved(List.of(older), 1, 1);
 
         assertThat(tasksTwoDaysAfterADeletion()).isPositive();
     }
 
     @Test
     void aDeletionAboveASavedWorkingSetIsMergedAwayAfterADay() {
-        lineage.snapshotSaved(List.of(older), 1);
+        lineage.snapshotSaved(List.of(older), 1, 1);
         lineage.reserveWorkingSet();
         lineage.workingSetSaved(List.of(workingSet));
         lineage.releaseWorkingSet();
@@ -95,7 +93,7 @@ class RangeManifestTest implements Tasks {
         byte[] full = new byte[(int) Settings.DEFAULTS.snapshotJournalBytes()];
         for (long commit = 1; commit <= 10_000; commit++) {
             lineage.add(new RangeManifest.Change(commit, commit, 0, 0, full));
-            lineage.snapshotSaved(List.of(), commit);
+            lineage.snapshotSaved(List.of(), commit, commit);
         }
 
         assertThat(lineage.spansOfWayBack()).hasSizeBetween(128, 256);
@@ -125,7 +123,7 @@ class RangeManifestTest implements Tasks {
 
     private Checkpoint snapshot(long commit, SstView run) {
         lineage.add(new RangeManifest.Change(commit, commit, 0, 0, new byte[1]));
-        lineage.snapshotSaved(List.of(run), commit);
+        lineage.snapshotSaved(List.of(run), commit, commit);
         return lineage.describe(Checkpoint.empty(new Epoch(1), Range.whole(0), commit));
     }
 
@@ -133,7 +131,7 @@ class RangeManifestTest implements Tasks {
         Compactor merges = new Compactor(
                 ColumnFamily.ENTRIES, ports, Settings.DEFAULTS, lineage, localFiles, () -> false, () -> {});
         SstFile deletion = new SstFile("deletion", 1, 1, Slice.ALL, ColumnFamily.ENTRIES, 1, 1);
-        lineage.snapshotSaved(List.of(new SstView(deletion, Slice.ALL)), 2);
+        lineage.snapshotSaved(List.of(new SstView(deletion, Slice.ALL)), 2, 2);
         lineage.layers().forEach(localFiles.files()::markLocal);
         merges.startIfDue();
         assertThat(tasks).isZero();

@@ -8,8 +8,6 @@ import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Loop;
 import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.protocol.Feature;
-import dev.tidewater.engine.protocol.FeatureGate;
 import dev.tidewater.engine.protocol.TermCounters;
 import dev.tidewater.engine.protocol.Vitals;
 import dev.tidewater.engine.wire.WireFormat;
@@ -39,8 +37,7 @@ class SamplerTest {
                 @Override
                 public void schedule(long delayNanos, Runnable action) {}
             },
-            counters,
-            new FeatureGate(Feature.LATEST_LEVEL));
+            counters);
 
     @Test
     void aFewThousandSamplesStandForABurstOfAnySize() {
@@ -130,6 +127,6 @@ class SamplerTest {
         int[] zero = {0};
         Records records = new Records(
                 1, bytes, new long[1], new long[] {timestamp}, zero, new int[] {bytes.length}, zero, zero, 1, 1);
-        return new InputBatch(0, 0, 1, 0, 0, 0, records, new int[] {Keys.hash(bytes)}, bytes.length);
+        return new InputBatch(0, 0, 1, 0, 0, 0, 0, records, new int[] {Keys.hash(bytes)}, bytes.length);
     }
 }

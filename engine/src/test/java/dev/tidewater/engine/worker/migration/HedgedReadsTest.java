@@ -20,7 +20,7 @@ class HedgedReadsTest {
     void missOften() {
         PageQuery query = new PageQuery(new byte[1], CellNames.FIRST, CellNames.LAST, 1);
         for (int hash = 0; hash < 1_000; hash++) {
-            hedges.watch(new RemoteMiss(new Request.Touch(query, false), hash, (_, _, _) -> reads++, _ -> {}));
+            hedges.watch(new RemoteMiss(new Request.Touch(query, false), hash, false, (_, _, _) -> reads++, _ -> {}));
         }
     }
 
@@ -37,7 +37,7 @@ class HedgedReadsTest {
     @Test
     void aMissThatWaitsToBeSentIsReadOnlyOnceItsSourceFallsSilent() {
         PageQuery query = new PageQuery(new byte[1], CellNames.FIRST, CellNames.LAST, 1);
-        RemoteMiss held = new RemoteMiss(new Request.Touch(query, false), 0, (_, _, _) -> reads++, _ -> {});
+        RemoteMiss held = new RemoteMiss(new Request.Touch(query, false), 0, false, (_, _, _) -> reads++, _ -> {});
         unsent.add(held);
         hedges.onHeldBack();
         for (int answers = 0; answers < 50; answers++) {

@@ -8,16 +8,17 @@ public final class ManualLoop implements Loop {
     private final TreeMap<Long, Runnable> due = new TreeMap<>();
     private long now;
     private long busyNanos;
-    private long waitedNanos;
-    private boolean hasIdleCore;
+    private long outsideNanos;
+    private long idleNanosWhenFilled = -1;
+    private long filledNanos;
 
     /** Returns whether there was anything to run. */
     boolean runNext() {
         if (due.isEmpty()) {
             return false;
         }
-        now = due.firstKey();
-        due.remove(now).run();
+        now = Math.max(now, due.firstKey());
+        due.pollFirstEntry().getValue().run();
         return true;
     }
 
@@ -26,7 +27,7 @@ public final class ManualLoop implements Loop {
         while (!due.isEmpty() && due.firstKey() < end) {
             runNext();
         }
-        now = end;
+        now = Math.max(now, end);
     }
 
     @Override
@@ -47,28 +48,37 @@ public final class ManualLoop implements Loop {
         busyNanos += nanos;
     }
 
-    /** Says that for part of its busy time the loop did not run. */
-    void waitedForACore(long nanos) {
-        waitedNanos += nanos;
+    /** Lets time pass within an action. */
+    void spend(long nanos) {
+        now += nanos;
+        busyNanos += nanos;
     }
 
-    void leaveACoreIdle() {
-        hasIdleCore = true;
+    /** Says whether, from now on, other work takes all the time that is left. */
+    void neverIdle(boolean isFull) {
+        long idleNanos = idleNanos();
+        filledNanos = now - busyNanos - idleNanos;
+        idleNanosWhenFilled = isFull ? idleNanos : -1;
+    }
+
+    /** Says that other processes have worked for so long. */
+    void usedOutside(long nanos) {
+        outsideNanos += nanos;
     }
 
     @Override
-    public boolean hasIdleCore() {
-        return hasIdleCore;
+    public long outsideCpuNanos() {
+        return outsideNanos;
     }
 
     @Override
     public long cpuNanos() {
-        return busyNanos - waitedNanos;
+        return busyNanos;
     }
 
     @Override
     public long idleNanos() {
-        return now - busyNanos;
+        return idleNanosWhenFilled >= 0 ? idleNanosWhenFilled : now - busyNanos - filledNanos;
     }
 
     @Override

@@ -3,12 +3,8 @@ package dev.tidewater.engine.worker.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.engine.storage.cell.PackedKey;
-import java.util.List;
 import java.util.Random;
-import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,15 +16,19 @@ class MigrationThrottleTest {
     private static final int PIECE_BYTES = Settings.DEFAULTS.transferChunkBytes();
     private static final int SECONDS = 30;
     private static final long LARGE_MOVE_BYTES = 6L << 30;
-    private static final Response.Pages ANSWER =
-            new Response.Pages(List.of(new PackedKey(new byte[1], new byte[256 << 10])));
+    private static final double DEADLINE_SECONDS =
+            Settings.DEFAULTS.moveDeadline().toSeconds();
+    private static final double GRACE_SECONDS = DEADLINE_SECONDS / 12;
+
+    /** Bytes are priced so that a quarter of the loop keeps a move's pace, and a full loop owes the move 15%. */
+    private static final double PACE_ON_A_FULL_LOOP = 0.15 / 0.25;
 
     private final ManualLoop loop = new ManualLoop();
     private final Random random = new Random(1);
     private final MigrationThrottle throttle = new MigrationThrottle(loop, Settings.DEFAULTS);
     private CopyRank rank = CopyRank.ofFiles(false, 0);
-    private boolean overloaded = true;
     private long linkFreeAt;
+    private long commitDelayNanos;
     private long longestQueue;
     private long movedBytes;
 
@@ -45,20 +45,39 @@ class MigrationThrottleTest {
 
         assertThat(movedBytes / 1e6 / SECONDS).isGreaterThan(0.7 * megabytesPerSecond);
         assertThat(longestQueue / MILLI).isLessThan(60);
+        assertThat(throttle.compressesFiles()).isEqualTo(megabytesPerSecond < 64);
     }
 
-    /** Events take 30% of the loop, and 100 MB/s would take the rest. Nothing queues, so only the idle time shows that. */
     @Test
-    void leavesTheLoopAReserveThoughNothingQueues() {
-        commit();
-        tick(0);
-        work(0.3, 0.7 / 100e6, 0);
-        for (int piece = 0; piece < 64; piece++) {
-            pull(1000, 1);
-        }
-        loop.runFor(SECONDS * 1000 * MILLI);
+    void slicesTakeHalfOfTheTimeThatEventsLeave() {
+        absorbSlicesOfAMillisecond(CopyRank.READ_AHEAD);
+        tickFor(2, LARGE_MOVE_BYTES);
 
-        assertThat(movedBytes / 1e6 / SECONDS).isBetween(20.0, 50.0);
+        assertThat(movedBytes).isBetween(950L, 1050L);
+    }
+
+    @Test
+    void onAFullLoopSlicesGetNothingUntilTheMoveIsBehindAndThenAFixedShare() {
+        throttle.tick(LARGE_MOVE_BYTES, 0);
+        loop.neverIdle(true);
+        absorbSlicesOfAMillisecond(CopyRank.READ_AHEAD);
+        tickFor(2, LARGE_MOVE_BYTES);
+        assertThat(movedBytes).isLessThan(5);
+
+        tickFor(12, LARGE_MOVE_BYTES);
+        long before = movedBytes;
+        tickFor(2, LARGE_MOVE_BYTES);
+        assertThat(movedBytes - before).isBetween(280L, 320L);
+    }
+
+    @Test
+    void briefsGetTheFixedShareOfAFullLoopFromAMovesFirstSecond() {
+        throttle.tick(LARGE_MOVE_BYTES, 0);
+        loop.neverIdle(true);
+        absorbSlicesOfAMillisecond(CopyRank.WORKING_SET);
+        tickFor(1, LARGE_MOVE_BYTES);
+
+        assertThat(movedBytes).isBetween(140L, 160L);
     }
 
     @Test
@@ -77,7 +96,7 @@ class MigrationThrottleTest {
     }
 
     @Test
-    void aLoopThatHasNoReserveStillEndsTheMoveByItsDeadline() {
+    void aBusyLoopStillEndsTheMoveByItsDeadline() {
         long moveBytes = 4L << 30;
         work(0.9, 0, 0);
         for (int piece = 0; piece < 64; piece++) {
@@ -110,7 +129,7 @@ class MigrationThrottleTest {
         for (int piece = 0; piece < 8; piece++) {
             answerAgainAndAgain(CopyRank.SPANS, () -> {});
         }
-        throttle.answer(rank, PIECE_BYTES, () -> movedBytes++);
+        throttle.answer(rank, PIECE_BYTES, this::countOnePiece);
         tickFor(4, 1 << 30);
         assertThat(movedBytes).isOne();
         assertThat(loop.nanos())
@@ -136,15 +155,27 @@ class MigrationThrottleTest {
     }
 
     @Test
-    void onAFullCorePrefetchesStopButBriefsAreNotSlowed() {
-        overload(0.3);
-        answerAgainAndAgain(CopyRank.WORKING_SET, () -> movedBytes += PIECE_BYTES);
-        assertThat(megabytesPerSecondOver(5)).isGreaterThan(13);
+    void onAFullLoopPrefetchesStop() {
+        loop.neverIdle(true);
+        tickFor(1, 0);
         assertThat(throttle.takePrefetchTurn()).isFalse();
 
-        overloaded = false;
+        loop.neverIdle(false);
         tickFor(1, 0);
         assertThat(throttle.takePrefetchTurn()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 80})
+    void onAFullLoopBriefsAreNotSlowedEvenIfItDelaysCommits(int delayMillis) {
+        commit();
+        tickFor(2, 0);
+        loop.neverIdle(true);
+        commitDelayNanos = delayMillis * MILLI;
+        answerAgainAndAgain(CopyRank.WORKING_SET, () -> movedBytes += PIECE_BYTES);
+
+        assertThat(megabytesPerSecondOver(1)).isGreaterThan(13);
+        assertThat(megabytesPerSecondOver(4)).isGreaterThan(13);
     }
 
     @Test
@@ -163,110 +194,67 @@ class MigrationThrottleTest {
         for (int piece = 0; piece < 64; piece++) {
             throttle.ask(() -> CopyRank.WORKING_SET, PIECE_BYTES, ended -> {});
         }
-        throttle.answer(rank, PIECE_BYTES, () -> movedBytes++);
+        throttle.answer(rank, PIECE_BYTES, this::countOnePiece);
         loop.runFor(1000 * MILLI);
         assertThat(movedBytes).isOne();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theCopyYieldsToLateEventsOnAFullCoreWhateverItsDeadlineAndResumesAfterwards(boolean isSource) {
+    void aCopyThatIsAheadOfItsPaceStopsForAFullLoopAndResumesAfterwards(boolean isSource) {
         transfer(isSource);
-        tickFor(100, LARGE_MOVE_BYTES);
+        tickFor(5, LARGE_MOVE_BYTES);
 
-        overload(0.3);
+        loop.neverIdle(true);
         tickFor(1, LARGE_MOVE_BYTES);
-        assertThat(megabytesPerSecondOver(100)).isBetween(3.0, 5.0);
+        assertThat(megabytesPerSecondOver(2)).isLessThan(0.5);
 
-        overloaded = false;
-        tickFor(1, LARGE_MOVE_BYTES);
+        loop.neverIdle(false);
         assertThat(megabytesPerSecondOver(1)).isGreaterThan(40);
     }
 
-    /** The loop has time to spare, since it is the source or the network that is full. */
+    /** After its grace it has the 12 MiB a second that no worker feels. */
     @Test
-    void theCopyYieldsToFetchesThatQueueThoughEventsWaitForIt() {
-        rank = CopyRank.ofFiles(true, 0);
+    void aSmallMoveUnderABacklogLandsLongBeforeItsDeadline() {
+        long moveBytes = 330 << 20;
         transfer(false);
-        fetchInAQueue(() -> 9000 * MILLI - loop.nanos() / 4);
-        tickFor(1, LARGE_MOVE_BYTES);
+        loop.neverIdle(true);
+        while (movedBytes < moveBytes) {
+            throttle.tick(moveBytes - movedBytes, 0);
+            loop.runFor(50 * MILLI);
+            assertThat(loop.nanos() / 1e9).isLessThan(GRACE_SECONDS + 330.0 / 12 + 0.2);
+        }
+    }
 
-        assertThat(megabytesPerSecondOver(30)).isBetween(3.0, 5.0);
+    /** It falls behind for 90.1 s after its grace, until its pace has doubled. The 46.5% that are left then take 58.1 s. */
+    @Test
+    void aTrueShareLandsAtMostElevenSecondsLateOnALoopThatIsNeverIdle() {
+        transfer(false);
+        loop.neverIdle(true);
+
+        assertThat(moveUntil(LARGE_MOVE_BYTES) / 1e9).isLessThan(DEADLINE_SECONDS + 11);
     }
 
     @Test
-    void theCopyStopsYieldingForAWhileIfEventsFallBehindAllTheSame() {
-        rank = CopyRank.ofFiles(true, 0);
+    void aFullLoopSlowsACopyThatIsBehindOnlyToItsShareOfThePace() {
         transfer(false);
-        fetchInAQueue(() -> 100 * MILLI + loop.nanos() / 4);
-        tickFor(11, LARGE_MOVE_BYTES);
-        assertThat(megabytesPerSecondOver(8)).isGreaterThan(25);
-
-        tickFor(3, LARGE_MOVE_BYTES);
-        assertThat(megabytesPerSecondOver(7)).isLessThan(5);
-    }
-
-    @Test
-    void pastItsDeadlineACopyThatWouldEndMissesKeepsAnEvenPaceUntilEventsAreFarBehind() {
-        long[] ageNanos = {1000 * MILLI};
-        transfer(false);
-        fetchInAQueue(() -> onAndOff(ageNanos[0]));
-        assertThat(megabytesPerSecondOver(150)).isLessThan(5);
-
-        assertThat(megabytesPerSecondOver(20)).isCloseTo(LARGE_MOVE_BYTES / 150e6, withinPercentage(15));
-
-        ageNanos[0] = 3000 * MILLI;
-        assertThat(megabytesPerSecondOver(20)).isLessThan(LARGE_MOVE_BYTES / 150e6 / 3);
-    }
-
-    @Test
-    void aCopyEndsOnTimeThoughEventsAreOftenALittleLate() {
-        transfer(false);
-        fetchInAQueue(() -> onAndOff(100 * MILLI));
-        tickFor(20, LARGE_MOVE_BYTES);
-        assertThat(movedBytes / 20e6).as("MB/s while it can still catch up").isLessThan(5);
-
-        assertThat(moveUntil(LARGE_MOVE_BYTES) / 1e9).isLessThan(155);
-    }
-
-    @Test
-    void aCopyThatWouldEndLateStillYieldsToEventsThatAreBehind() {
-        transfer(false);
-        fetchInAQueue(() -> onAndOff(200 * MILLI));
-
-        assertThat(moveUntil(LARGE_MOVE_BYTES / 6) / 1e9)
-                .as("at a third of its pace")
-                .isGreaterThan(75);
-    }
-
-    @Test
-    void anOverloadedSourceGivesTheCopyAsMuchAsMissesTakeForHalfOfTheTime() {
-        transfer(true);
-        overload(0.3);
-        serveMisses();
-
-        assertThat(megabytesPerSecondOver(40)).isBetween(12.0, 18.0);
-    }
-
-    /** The collector stops the loop for a third of the time. At its deadline's pace, this move would take minutes. */
-    @Test
-    void aSmallMoveUnderABacklogLandsInSecondsIfACoreIsIdle() {
-        loop.leaveACoreIdle();
-        transfer(false);
-        overload(0.3);
-        serveMisses();
-        tickFor(8, 330 << 20);
-
-        assertThat(movedBytes).isBetween(330L << 20, 420L << 20);
-    }
-
-    @Test
-    void aFullLoopThatHasACoreToItselfDoesNotSlowTheCopy() {
-        transfer(false);
-        overload(0);
+        loop.neverIdle(true);
         tickFor(15, LARGE_MOVE_BYTES);
+        double pace = LARGE_MOVE_BYTES / 1e6 / (DEADLINE_SECONDS - GRACE_SECONDS - 17.5);
 
-        assertThat(megabytesPerSecondOver(5)).isGreaterThan(45);
+        assertThat(megabytesPerSecondOver(5)).isCloseTo(PACE_ON_A_FULL_LOOP * pace, withinPercentage(2));
+    }
+
+    @Test
+    void aMoveOfFiftyGigabytesKeepsItsPaceOnALoopThatIsHalfIdle() {
+        long moveBytes = 33L << 30;
+        work(0.5, 0, 0);
+        transfer(false);
+        while (movedBytes < moveBytes) {
+            throttle.tick(moveBytes - movedBytes, 0);
+            loop.runFor(50 * MILLI);
+            assertThat(loop.nanos()).isLessThan(Settings.DEFAULTS.moveDeadline().toNanos());
+        }
     }
 
     @ParameterizedTest
@@ -280,15 +268,36 @@ class MigrationThrottleTest {
     }
 
     @Test
-    void theDeadlineOfASourceThatExitsOutranksEventsIfItCanBeMet() {
+    void theDeadlineOfASourceThatExitsEarnsTheFixedShareIfItCanBeMet() {
         transfer(false);
-        overload(0.3);
-        throttle.onSourceLeaving(120_000);
-        assertThat(megabytesPerSecondOver(5)).isGreaterThan(50);
+        loop.neverIdle(true);
+        throttle.onSourceLeaving(100_000);
+        assertThat(megabytesPerSecondOver(4)).isBetween(30.0, 45.0);
 
         throttle.onSourceLeaving(10_000);
         tickFor(1, LARGE_MOVE_BYTES);
-        assertThat(megabytesPerSecondOver(5)).isLessThan(5);
+        assertThat(megabytesPerSecondOver(4)).isLessThan(0.5);
+    }
+
+    @Test
+    void thatShareGivesThreeFifthsOfThePaceThatTheDeadlineNeeds() {
+        transfer(false);
+        loop.neverIdle(true);
+        throttle.onSourceLeaving(100_000);
+        tickFor(1, LARGE_MOVE_BYTES);
+        double pace = LARGE_MOVE_BYTES / 1e6 / (100 - 3);
+
+        assertThat(megabytesPerSecondOver(4)).isCloseTo(PACE_ON_A_FULL_LOOP * pace, withinPercentage(2));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {80, 100, 120})
+    void thatDeadlineIsMetOnALoopThatIsAQuarterIdle(int seconds) {
+        work(0.75, 0, 0);
+        transfer(false);
+        throttle.onSourceLeaving(1000L * seconds);
+
+        assertThat(moveUntil(LARGE_MOVE_BYTES) / 1e9).isLessThanOrEqualTo(seconds);
     }
 
     @Test
@@ -324,19 +333,18 @@ class MigrationThrottleTest {
         }
     }
 
-    private void fetchInAQueue(LongSupplier ageNanos) {
-        throttle.onFetched(ANSWER, true);
-        throttle.onEventWaiting(ageNanos.getAsLong());
-        loop.schedule(10 * MILLI, () -> fetchInAQueue(ageNanos));
+    private boolean countOnePiece() {
+        movedBytes++;
+        return false;
     }
 
-    private long onAndOff(long ageNanos) {
-        return loop.nanos() / (500 * MILLI) % 8 == 0 ? 0 : ageNanos;
-    }
-
-    private void serveMisses() {
-        throttle.onMissesAnswered(ANSWER);
-        loop.schedule(10 * MILLI, this::serveMisses);
+    /** Counts them as bytes. */
+    private void absorbSlicesOfAMillisecond(CopyRank slices) {
+        throttle.absorb(slices, () -> {
+            loop.spend(MILLI);
+            absorbSlicesOfAMillisecond(slices);
+            return countOnePiece();
+        });
     }
 
     private long moveUntil(long bytes) {
@@ -351,16 +359,6 @@ class MigrationThrottleTest {
         long before = movedBytes;
         tickFor(seconds, LARGE_MOVE_BYTES);
         return (movedBytes - before) / 1e6 / seconds;
-    }
-
-    /** Keeps the loop from being idle and events late, for as long as {@link #overloaded} stays set. */
-    private void overload(double shareWithoutACore) {
-        if (overloaded) {
-            loop.wasBusyFor(MILLI);
-            loop.waitedForACore((long) (shareWithoutACore * MILLI));
-            throttle.onEventWaiting(1000 * MILLI);
-            loop.schedule(MILLI, () -> overload(shareWithoutACore));
-        }
     }
 
     private void pull(int megabytesPerSecond, int answerMillis) {
@@ -382,6 +380,7 @@ class MigrationThrottleTest {
         throttle.answer(rank, PIECE_BYTES, () -> {
             onAnswered.run();
             loop.schedule(10 * MILLI, () -> answerAgainAndAgain(rank, onAnswered));
+            return false;
         });
     }
 
@@ -404,7 +403,9 @@ class MigrationThrottleTest {
     }
 
     private void commit() {
-        long latency = Math.max(0, linkFreeAt - loop.nanos()) + (long) ((6 + 6 * random.nextExponential()) * MILLI);
+        long latency = commitDelayNanos
+                + Math.max(0, linkFreeAt - loop.nanos())
+                + (long) ((6 + 6 * random.nextExponential()) * MILLI);
         loop.schedule(latency, () -> {
             throttle.onCommit(latency);
             commit();

@@ -73,7 +73,6 @@ class SstCopyTest implements Tasks, Network {
     private RangeManifest lineage;
     private long landedAt;
     private int failedTasks;
-    private boolean isSourceBusy;
     private int oldWorkers = Integer.MAX_VALUE;
 
     @Test
@@ -89,22 +88,19 @@ class SstCopyTest implements Tasks, Network {
     }
 
     @Test
-    void aSourceThatSaysItIsBusyIsSparedTheRestOfAFile() throws IOException {
-        isSourceBusy = true;
-
-        finishAfterTheFirstSeconds(copyOf(SstView.of(runOfManyKeys()), 1));
+    void aFileOfASparedSourceComesFromTheStore() throws IOException {
+        finishWithTheSourceSpared(copyOf(SstView.of(runOfManyKeys()), 1));
 
         assertThat(lineage.isLocal()).isTrue();
         assertThat(termContext.counters().twinReads).isPositive();
     }
 
     @Test
-    void aBusySourceStillSendsWhatTheStoreFailsToGive() throws IOException {
-        isSourceBusy = true;
+    void aSparedSourceStillSendsWhatTheStoreFailsToGive() throws IOException {
         SstCopy copy = copyOf(SstView.of(runOfManyKeys()), 1);
         store.delete("run");
 
-        finishAfterTheFirstSeconds(copy);
+        finishWithTheSourceSpared(copy);
 
         assertThat(failedTasks).isPositive();
         assertThat(lineage.isLocal()).isTrue();
@@ -112,14 +108,10 @@ class SstCopyTest implements Tasks, Network {
     }
 
     @Test
-    void aSourceIsSparedForAWhileOnceFetchesHaveStoodInItsQueueForLong() {
+    void aSourceIsSparedOnlyForAWhile() {
         SourceRelief relief = new SourceRelief(0);
         Address source = new Address("old:1");
-        for (int tick = 0; tick < 20; tick++) {
-            relief.tick(Duration.ofMillis(50L * tick).toNanos());
-            relief.onFetched(source, tick % 4 != 3 || tick > 11);
-            assertThat(relief.isSpared(source)).isEqualTo(tick >= 16);
-        }
+        assertThat(relief.spare(source)).isTrue();
 
         relief.tick(Duration.ofSeconds(4).toNanos());
         assertThat(relief.isSpared(source)).isFalse();
@@ -372,7 +364,17 @@ class SstCopyTest implements Tasks, Network {
         StateBackend cache = termContext.memory().newBackend((_, _, _, _) -> {});
         WorkingSetCopy copy =
                 new WorkingSetCopy(migration, sources, new Ancestry(grant, List.of()), lineage.slice(), cache);
-        return new SstCopy(migration, sources, lineage, new WorkingSetRestore(migration, lineage, cache, copy));
+        return new SstCopy(
+                migration,
+                sources,
+                lineage,
+                new WorkingSetRestore(
+                        migration,
+                        lineage,
+                        cache,
+                        copy,
+                        new TakeoverLog(loop, Checkpoint.empty(grant.epoch(), range, 0), false),
+                        () -> {}));
     }
 
     private SstFile soundRun() throws IOException {
@@ -398,10 +400,11 @@ class SstCopyTest implements Tasks, Network {
         return new SstView(run, Slice.ALL);
     }
 
-    private void finishAfterTheFirstSeconds(SstCopy copy) {
+    private void finishWithTheSourceSpared(SstCopy copy) {
         migration.throttle().tick(copy.bytesLeft(), 0);
         loop.runFor(Duration.ofSeconds(15).toNanos());
         migration.throttle().tick(copy.bytesLeft(), 0);
+        held.keySet().forEach(migration.throttle().relief()::spare);
         finish(copy);
     }
 
@@ -422,8 +425,7 @@ class SstCopyTest implements Tasks, Network {
                 () -> held.get(peer).covers(read.layer().slice())
                         ? new Response.Bytes(
                                 sourceDisk.read(read.layer().run().name(), read.position(), read.length()),
-                                Optional.empty(),
-                                isSourceBusy)
+                                Optional.empty())
                         : new Response.Declined("no copy"),
                 result -> listener.onMessage(
                         Message.FORMAT.encode(new Message.Reply(call.id(), ((Result.Ok<Response>) result).value()))));

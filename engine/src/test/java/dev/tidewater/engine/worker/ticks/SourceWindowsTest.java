@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.time.RecordWindow;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.time.ticks.Tick;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -234,6 +235,31 @@ class SourceWindowsTest extends TickedJob {
         assertThat(changesIn(find(send(INPUT)).cut())).isEqualTo(-1);
 
         assertThat(nowMillis() - askedMillis).isLessThan(SourceTime.PROMPT_MILLIS);
+    }
+
+    /** A controller writes the last tick of a quiet time only with its next one, so that may lie behind another controller's later ticks. */
+    @Test
+    void aTickFromBeforeAStallDoesNotEndIt() {
+        lead();
+        Tick quiet = written.getLast();
+        failing.put(TABLE, Result.Fault.UNAVAILABLE);
+        for (int i = 0; i < 4 * TickPages.TICKS_PER_PAGE; i++) {
+            pass(100);
+            send(INPUT);
+            if (written.size() == TickPages.TICKS_PER_PAGE + 1) {
+                log.append(TICKS, Tick.FORMAT.encode(quiet), _ -> {});
+            }
+        }
+        send(TABLE);
+        failing.clear();
+        pass(2_000);
+        send(TABLE);
+        pass(2_000);
+
+        assertThat(written).filteredOn(quiet::equals).hasSize(2);
+        for (int offset = 0; offset < 4 * TickPages.TICKS_PER_PAGE; offset++) {
+            assertThat(changesIn(find(offset).cut())).as("offset %d", offset).isOne();
+        }
     }
 
     private SourceWindows windowsOf(Partition partition) {

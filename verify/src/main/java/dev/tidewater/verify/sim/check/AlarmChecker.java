@@ -71,6 +71,22 @@ public final class AlarmChecker implements SimPartition.Observer {
                 .or(() -> late.size() < oracle.late().size() ? Optional.of("late events") : Optional.empty());
     }
 
+    /** Calls and late events wait for no watermark. */
+    public void requireEveryCall(List<Alarms.Sent> log) {
+        AlarmOracle oracle = new AlarmOracle(timing, log, late);
+        if (callsIn(published(Alarms.DIARY.topic())) < callsIn(oracle.diaries())
+                || late.size() < oracle.late().size()) {
+            throw new Violation("P5", "some calls are neither in a diary nor late");
+        }
+    }
+
+    private static long callsIn(Map<String, List<String>> diaries) {
+        return diaries.values().stream()
+                .flatMap(List::stream)
+                .filter(line -> line.startsWith("call "))
+                .count();
+    }
+
     public void audit(List<Alarms.Sent> log) {
         AlarmOracle oracle = new AlarmOracle(timing, log, late);
         if (!late.equals(oracle.late())) {

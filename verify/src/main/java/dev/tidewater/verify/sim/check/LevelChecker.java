@@ -18,8 +18,13 @@ final class LevelChecker {
                 open.clear();
                 level = created.layout().featureLevel();
             }
+            case ControlEvent.Restored restored -> {
+                open.clear();
+                level = restored.layout().featureLevel();
+            }
             case ControlEvent.Restated restated -> {
                 open.clear();
+                restated.layout().ifPresent(layout -> level = layout.featureLevel());
                 restated.members()
                         .forEach(member -> open.put(
                                 member.term(), member.admission().info().featureLevels()));

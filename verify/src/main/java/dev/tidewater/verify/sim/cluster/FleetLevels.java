@@ -49,9 +49,9 @@ final class FleetLevels {
         return new ControllerLevels(builds.apply(machine), pin);
     }
 
-    /** The job starts at level 0, and an operator raises it at some moment within this time. */
+    /** The job starts at level 1, and an operator raises it at some moment within this time. */
     void raiseWithin(long nanos, Function<SimLoop, Client> connect) {
-        pin(0);
+        pin(1);
         SimLoop loop = new SimLoop(world, "raiser");
         Client client = connect.apply(loop);
         loop.runAfter(world.dice().uniform(0, nanos), () -> raise(client));

@@ -19,7 +19,7 @@ import java.util.Set;
  * the raise from the first restart on, so that it races with older workers that join and older controllers that do not answer.
  */
 final class Rollout {
-    private static final FeatureLevels OLDER = new FeatureLevels(0, 0);
+    private static final FeatureLevels OLDER = new FeatureLevels(1, 1);
     private static final long RETRY_NANOS = 200 * Timeline.MILLIS;
 
     private final World world;

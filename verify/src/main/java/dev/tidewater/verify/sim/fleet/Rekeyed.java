@@ -18,8 +18,10 @@ import java.time.Duration;
 /**
  * A fleet's job with a {@code keyBy}, and its rate. Every event of a meter goes to an account that follows from its number, so every
  * sender writes every partition. The account answers it with the same bytes.
+ *
+ * @param steadyEvents simulated brokers keep every record on the heap, so a steady stage ends after so many events, or else after ten seconds
  */
-public record Rekeyed(Shape shape, int eventsPerSecond) {
+public record Rekeyed(Shape shape, int eventsPerSecond, int steadyEvents) {
     static final String INPUT = "readings";
     static final Output<Long, Reading> ANSWERS = Output.appends("answers", Codecs.LONG, Reading.CODEC);
 
@@ -29,6 +31,10 @@ public record Rekeyed(Shape shape, int eventsPerSecond) {
     static final long WINDOW_MILLIS = 1_000;
 
     private static final BroadcastTable<Long, Long> TARIFFS = new BroadcastTable<>("tariffs", Codecs.LONG, Codecs.LONG);
+
+    public Rekeyed(Shape shape, int eventsPerSecond) {
+        this(shape, eventsPerSecond, 3_000_000);
+    }
 
     /** What the accounts' stage does besides. */
     public enum Shape {

@@ -32,9 +32,6 @@ final class RekeyedLoad implements FleetLoad {
     private static final int KEYS_PER_PARTITION = 4;
     private static final int TURNS_PER_SECOND = 200;
 
-    /** Simulated brokers keep every record on the heap, so a steady stage ends after so many events, or else after ten seconds. */
-    private static final long STEADY_EVENTS = 3_000_000;
-
     private record Window(long start, long account) {}
 
     /** Waits in milliseconds, with how often each came. */
@@ -221,7 +218,7 @@ final class RekeyedLoad implements FleetLoad {
 
     @Override
     public long steadyNanos() {
-        return Math.min(10 * SECONDS, STEADY_EVENTS * SECONDS / job.eventsPerSecond());
+        return Math.min(10 * SECONDS, job.steadyEvents() * SECONDS / job.eventsPerSecond());
     }
 
     @Override

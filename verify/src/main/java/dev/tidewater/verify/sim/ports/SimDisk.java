@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's disk. It outlives the processes that use it. */
 public final class SimDisk implements Disk {
@@ -41,6 +42,16 @@ public final class SimDisk implements Disk {
             throw new IOException(name + " ends at " + file.length + ", before " + (position + length));
         }
         return Arrays.copyOfRange(file, (int) position, (int) position + length);
+    }
+
+    @Override
+    public byte @Nullable [] readIfCached(String name, long position, int length) {
+        byte[] file = files.get(name);
+        boolean isCached = file != null
+                && position + length <= file.length
+                && delayNanos == 0
+                && world.weather().isPageCached();
+        return isCached ? Arrays.copyOfRange(file, (int) position, (int) position + length) : null;
     }
 
     @Override

@@ -167,6 +167,13 @@ public final class SimKafka {
         };
     }
 
+    /** One partition's followers copy nothing until the answer is run. */
+    public Runnable stallReplicationOf(Partition partition) {
+        SimPartition stalled = partitions(partition.topic()).get(partition.index());
+        stalled.stall();
+        return stalled::resume;
+    }
+
     /** What clients of the simulation produce is not held to it. */
     public void setMaxMessageBytes(String topic, int bytes) {
         maxMessageBytes.put(topic, bytes);

@@ -83,6 +83,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public int batchesPerSecond() {
+        return world.brokers().batchesPerSecond();
+    }
+
+    @Override
     public long roughnessMillis() {
         return clock.roughnessMillis();
     }
@@ -117,9 +122,6 @@ public final class SimLog implements Log {
     public void timeBrokers(Set<String> others, Consumer<Result<List<RoundTrip>>> then) {
         then.accept(Result.ok(links.time()));
     }
-
-    @Override
-    public void allowZstd() {}
 
     @Override
     public Optional<String> throttling() {
@@ -288,10 +290,15 @@ public final class SimLog implements Log {
     @Override
     public void findFirstSince(Partition partition, long millis, Consumer<Result<Long>> then) {
         List<SimPartition> partitions = kafka.partitions(partition.topic());
-        then.accept(Result.ok(
-                partition.index() < partitions.size()
-                        ? partitions.get(partition.index()).firstYoung()
-                        : 0L));
+        if (partition.index() >= partitions.size()) {
+            then.accept(Result.ok(0L));
+            return;
+        }
+        SimPartition found = partitions.get(partition.index());
+        // Only an input is read from there, so only its answer must not have been deleted.
+        long oldest =
+                partition.topic().startsWith("tidewater.") ? 0 : found.extent().start();
+        then.accept(Result.ok(Math.max(oldest, found.firstYoung())));
     }
 
     @Override

@@ -56,6 +56,9 @@ public final class SimLoop implements Loop {
     private long withheldNanos;
     private double withheldShare;
     private int longCalls;
+    private long idleNanos;
+    private long ranNanos;
+    private long countedUntilNanos;
     private boolean onAnotherThread;
     private int suspensions;
     private long suspendedAtNanos;
@@ -69,6 +72,7 @@ public final class SimLoop implements Loop {
         this.nanosOrigin = world.dice().uniform(-1_000_000 * Timeline.SECONDS, 1_000_000 * Timeline.SECONDS);
         this.readingNanos = world.dice().spread(Timeline.MICROS, 600 * Timeline.MICROS);
         this.oddsOfPinning = world.dice().chance(0.1) ? 1 : 0.05;
+        this.countedUntilNanos = steadyNanos();
     }
 
     @Override
@@ -76,6 +80,28 @@ public final class SimLoop implements Loop {
         long now = Math.max(steadyNanos(), spentUntilNanos);
         clockNanos = Math.clamp(clockNanos + readingNanos, now, now + MAX_LEAD_NANOS);
         return nanosOrigin + clockNanos;
+    }
+
+    /** Steps take no time, so it is idle unless it is paused or a call {@linkplain #occupy occupies} it. */
+    @Override
+    public long idleNanos() {
+        countTime();
+        return idleNanos;
+    }
+
+    /** Like the clock, it shows at once what this turn has {@linkplain #spend spent}. */
+    @Override
+    public long cpuNanos() {
+        countTime();
+        return ranNanos + Math.max(spentUntilNanos, countedUntilNanos) - countedUntilNanos;
+    }
+
+    /** Comes before each change to what keeps the engine's thread. */
+    private void countTime() {
+        long passedNanos = steadyNanos() - countedUntilNanos;
+        countedUntilNanos += passedNanos;
+        idleNanos += pauses == 0 && longCalls == 0 ? passedNanos : 0;
+        ranNanos += pauses == 0 && longCalls > 0 ? passedNanos : 0;
     }
 
     /** Only a pause denies it the processor, and only its own background work uses any. */
@@ -144,6 +170,7 @@ public final class SimLoop implements Loop {
         try {
             action.run();
         } catch (Hang _) {
+            countTime();
             longCalls++;
         }
     }
@@ -161,8 +188,10 @@ public final class SimLoop implements Loop {
 
     /** Keeps the engine's thread for so long, as the call that it is in would by being slow. */
     public void occupy(long nanos) {
+        countTime();
         longCalls++;
         world.timeline().after(nanos, () -> {
+            countTime();
             longCalls--;
             runHeld();
         });
@@ -183,6 +212,7 @@ public final class SimLoop implements Loop {
 
     /** Returns what wakes the process. */
     public Runnable pause() {
+        countTime();
         if (pauses++ == 0) {
             pausedAtNanos = steadyNanos();
         }
@@ -235,6 +265,7 @@ public final class SimLoop implements Loop {
     }
 
     private void resume() {
+        countTime();
         if (--pauses == 0) {
             deniedNanos += steadyNanos() - pausedAtNanos;
         }

@@ -44,6 +44,7 @@ public final class SimStore {
     private Predicate<String> refused = _ -> false;
     private boolean hangs;
     private long uploadNanosPerByte;
+    private long requestNanos;
 
     public SimStore(World world) {
         this.world = world;
@@ -154,6 +155,11 @@ public final class SimStore {
         uploadNanosPerByte = Timeline.SECONDS / bytesPerSecond;
     }
 
+    /** Every request takes so much longer from now on. */
+    public void slowDown(long nanos) {
+        requestNanos = nanos;
+    }
+
     public Session connect(String host) {
         return new Session(host);
     }
@@ -209,6 +215,11 @@ public final class SimStore {
         }
 
         @Override
+        public void download(String name, long position, int length, Disk disk) throws IOException {
+            disk.write(name, position, read(name, position, length), length);
+        }
+
+        @Override
         public void delete(String name) throws IOException {
             if (wrongMounts.containsKey(host)) {
                 throw new Violation("P8", host + " deletes " + name + " from a store that is not the job's");
@@ -249,6 +260,7 @@ public final class SimStore {
 
         private void call(String name) throws IOException {
             Weather weather = world.weather();
+            nanosSpent += requestNanos;
             nanosSpent += weather.strikes(Mishap.STORE_SLOW) ? world.longDelayNanos() / 4 : 3 * world.hopNanos();
             if (hangs
                     || refused.test(name)

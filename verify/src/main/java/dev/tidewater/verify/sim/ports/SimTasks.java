@@ -98,7 +98,7 @@ public final class SimTasks implements Tasks {
         }
         long most = switch (kind) {
             case LOCAL_READ, REMOTE_READ, CHECKUP -> Timeline.MILLIS;
-            case RECOVERY, LOCAL_WORK, UPKEEP -> 15 * Timeline.MILLIS;
+            case RECOVERY, LOCAL_WORK, UPKEEP, COPY -> 15 * Timeline.MILLIS;
             case MERGE -> 150 * Timeline.MILLIS;
             case LONG_MERGE -> 600 * Timeline.MILLIS;
         };

@@ -62,6 +62,9 @@ final class Batch {
             items = apply(index, items);
         }
         items.forEach(item -> answers.add(Graph.RESULTS.topic(), item.key(), item.text()));
+        observed.extras()
+                .faultGiven(items, () -> read(Script.PAYMENTS, Duration.ZERO))
+                .ifPresent(breaches::add);
         return breaches.stream()
                 .min(Comparator.comparing(breach -> breach.contains(Choices.LATER_ROW)))
                 .or(() -> observed.answers().differenceFrom(answers));

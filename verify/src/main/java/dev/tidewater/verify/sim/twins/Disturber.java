@@ -12,6 +12,7 @@ import dev.tidewater.verify.sim.world.Timeline;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
@@ -54,6 +55,20 @@ public final class Disturber {
 
     /** Starts the job too. */
     public void run() {
+        runUntil(twin.script.endMillis());
+    }
+
+    /** To a plain join, a lookup or a table with late changes, what is older than the job is a backfill with other rules. */
+    boolean allowsABackfill() {
+        Recipe recipe = twin.recipe();
+        return !(recipe.has(Step.BROADCAST_LOOKUP)
+                || recipe.has(Step.JOIN)
+                || recipe.traffic().hasLateRates()
+                || awaitsGrowth());
+    }
+
+    /** It goes on for longer if the script's growth is still to come. */
+    void runUntil(long endMillis) {
         Recipe recipe = twin.recipe();
         if (recipe.raisesLevel()) {
             cluster.pinFeatureLevel(RELEASED_LEVEL);
@@ -61,12 +76,7 @@ public final class Disturber {
                 twin.at(twin.script.endMillis() - dice.uniform(5_000, 35_000), this::raiseLevel);
             }
         }
-        // To a plain join, a lookup or a table with late changes, what is older than the job is a backfill with other
-        // rules.
-        boolean mindsBackfills = recipe.has(Step.BROADCAST_LOOKUP)
-                || recipe.has(Step.JOIN)
-                || recipe.traffic().hasLateRates();
-        if (!mindsBackfills && !awaitsGrowth() && dice.chance(0.45)) {
+        if (allowsABackfill() && dice.chance(0.45)) {
             inflict(Disturbance.LATE_CREATION);
         }
         twin.create();
@@ -82,7 +92,7 @@ public final class Disturber {
         if (aimsAtTheGrowth) {
             troubles.besetGrowth(recipe.troubles());
         }
-        while (twin.nowMillis() < twin.script.endMillis()) {
+        while (twin.nowMillis() < endMillis || awaitsGrowth()) {
             if (recipe.troubles() != Troubles.Kind.NONE && !aimsAtTheGrowth && !awaitsGrowth()) {
                 troubles.beginOne(recipe.troubles());
                 pass(dice.spread(10, 2_000));
@@ -153,20 +163,35 @@ public final class Disturber {
             case EXPIRY -> forEachReadPartition(List.of(Script.USES, Script.PAYMENTS), SimPartition::trim);
             case GROWTH -> grow(dice.pick(twin.inputs()));
             case GRAPH_CHANGE -> twin.changeGraph(dice);
-            case RESTORE -> {
-                // A savepoint does not keep what the job knew of the records that it had yet to read.
-                long fromMillis = twin.history.oldestArrivalFrom(committedOffsets(), twin.inputs(), twin.nowMillis());
-                SavepointId savepoint = twin.stop();
-                troubles.endAll();
-                disturbTopics();
-                cluster.destroyJob();
-                twin.restore(savepoint);
-                witnesses.missedAllSince(fromMillis);
-            }
+            case RESTORE -> restore(Optional.empty());
             case LEVEL_RAISE, CLOCK_JUMP, PAUSE, ONE_CONTROLLER_DOWN, ELECTION, TICK_LOSSES ->
                 throw new IllegalArgumentException(disturbance + " comes beside the chain, and not in it");
         }
         over.run();
+    }
+
+    /** Stops the job at a savepoint, and starts its heir after an action. */
+    void restoreAfter(Runnable action) {
+        twin.note(Disturbance.RESTORE);
+        Runnable over = witnesses.unsettleWorkers();
+        restore(Optional.of(action));
+        over.run();
+    }
+
+    private void restore(Optional<Runnable> meanwhile) {
+        // A savepoint does not keep what the job knew of the records that it had yet to read.
+        long fromMillis = twin.history.oldestArrivalFrom(committedOffsets(), twin.inputs(), twin.nowMillis());
+        SavepointId savepoint = twin.stop();
+        troubles.endAll();
+        disturbTopics();
+        cluster.destroyJob();
+        meanwhile.ifPresent(action -> {
+            action.run();
+            // The heir may have ended, and been judged, before it is seen to run.
+            witnesses.missedAllSince(fromMillis);
+        });
+        twin.restore(savepoint);
+        witnesses.missedAllSince(fromMillis);
     }
 
     private void takeDown(List<Machine> machines) {

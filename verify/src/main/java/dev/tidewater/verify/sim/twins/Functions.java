@@ -53,8 +53,8 @@ final class Functions {
         return flow.inTimeOrder().process(name, new Sessions()).inStage(stage -> stage.keeping(START, DUE, TOTAL));
     }
 
-    static Flow<String, String> watchdog(String name, int step, KeyedFlow<String, String> flow) {
-        return flow.process(name, new Watchdog(step))
+    static Flow<String, String> watchdog(String name, int step, boolean raisesAlarms, KeyedFlow<String, String> flow) {
+        return flow.process(name, new Watchdog(step, raisesAlarms))
                 .inStage(stage -> stage.keeping(DUE, TOTAL).writing(Graph.SILENCES));
     }
 
@@ -128,17 +128,26 @@ final class Functions {
         }
     }
 
-    private record Watchdog(int step) implements ProcessFunction<String, String, String> {
+    private record Watchdog(int step, boolean raisesAlarms) implements ProcessFunction<String, String, String> {
         @Override
         public void process(String key, String text, Context context, Consumer<String> out) {
             context.state(TOTAL).set(totalIn(context) + 1);
             postpone(Timer.inProcessingTime(context.timers().nowMillis() + Step.SILENCE.toMillis()), context);
+            if (raisesAlarms) {
+                // One in four is due at once.
+                long dueMillis = context.timers().nowMillis() + Step.amountOf(text) % 4 * Step.GAP.toMillis();
+                context.timers().set(Timer.inProcessingTime(dueMillis).tagged(Step.ALARM + text));
+            }
             out.accept(text);
         }
 
         @Override
         public void onTimer(String key, Timer timer, Context context, Consumer<String> out) {
-            context.emit(Graph.SILENCES, key, Silences.report(step, totalIn(context), timer.atMillis()));
+            if (timer.tag().startsWith(Step.ALARM)) {
+                out.accept(timer.tag());
+            } else {
+                context.emit(Graph.SILENCES, key, Silences.report(step, totalIn(context), timer.atMillis()));
+            }
         }
     }
 }

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
  * One version of a recipe's job. Beside the recipe's steps it echoes every use, by a detour that changes nothing. Versions differ in that
  * detour and in the name of their source, so they all have the same right answers.
  */
-record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour, String source) {
+record Graph(Recipe recipe, Extra extra, Partitioner partitioner, int version, Detour detour, String source) {
     static final Output<String, String> RESULTS = Output.appends("results", Codecs.STRING, Codecs.STRING);
     static final Output<String, String> ECHOES = Output.appends("echoes", Codecs.STRING, Codecs.STRING);
     static final Output<String, String> CHOICES = Output.appends("choices", Codecs.STRING, Codecs.STRING);
@@ -59,7 +59,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
                         Step.ERASED_WINDOW)
                 .contains(recipe.steps().getFirst());
         String nextSource = sourceHasNoState && dice.chance(0.3) ? Script.USES + (version + 1) : source;
-        return new Graph(recipe, partitioner, version + 1, dice.pick(others), nextSource);
+        return new Graph(recipe, extra, partitioner, version + 1, dice.pick(others), nextSource);
     }
 
     /** The options of the upgrade from an earlier version. */
@@ -84,7 +84,8 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         for (int i = 0; i < recipe.steps().size(); i++) {
             Step step = recipe.steps().get(i);
             if (step == Step.BROADCAST_LOOKUP) {
-                flow = flow.join(TARIFFS, _ -> Script.TARIFFS, Step::joined);
+                flow = flow.join(TARIFFS, _ -> Script.TARIFFS, Step::joined)
+                        .filter(text -> !text.startsWith(Step.ALARM));
             } else if (step == Step.UNMERGED_WINDOW && recipe.before(i).endsWith(Step.PASS)) {
                 flow = updates("step" + i, flow.chained(), UNMERGED_SUM);
             } else if (step != Step.REKEY) {
@@ -105,6 +106,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         } else {
             flow.to(RESULTS);
         }
+        new ExtraGraph(this, pipeline).attachTo(flow);
         afterDetour(uses, pipeline).to(ECHOES);
         return pipeline.job();
     }
@@ -170,7 +172,7 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
             case SESSION_BY_TIMERS -> Functions.sessionByTimers(name, flow);
             case EXPIRING_STATE -> Functions.expiringState(name, flow);
             case REMINDER -> Functions.reminder(name, flow);
-            case WATCHDOG -> Functions.watchdog(name, index, flow);
+            case WATCHDOG -> Functions.watchdog(name, index, recipe.raisesAlarms(index), flow);
         };
     }
 
@@ -193,16 +195,16 @@ record Graph(Recipe recipe, Partitioner partitioner, int version, Detour detour,
         return pipeline.table(recipe.acceptsCompaction() ? rows.acceptingCompaction() : rows);
     }
 
-    private Stage.Builder<String, String> timedByStamps(String operator, String topic) {
+    Stage.Builder<String, String> timedByStamps(String operator, String topic) {
         return readingFor(operator, topic)
                 .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo(LATE));
     }
 
-    private static EventTime<String> byField() {
+    static EventTime<String> byField() {
         return EventTime.<String>of(Script::timeOf, Script.DISORDER).lateTo(LATE);
     }
 
-    private Stage.Builder<String, String> readingFor(String operator, String topic) {
+    Stage.Builder<String, String> readingFor(String operator, String topic) {
         return reading(topic, topic + "-of-" + operator);
     }
 

@@ -101,6 +101,16 @@ public record Recipe(
         return with(steps.subList(0, index));
     }
 
+    /** Whether a step is a watchdog whose timers also send alarms on, since those can reach a lookup and leave no trace in any state. */
+    boolean raisesAlarms(int index) {
+        return steps.get(index) == Step.WATCHDOG
+                && steps.stream()
+                        .skip(index + 1)
+                        .dropWhile(step -> step == Step.REKEY || step == Step.PASS)
+                        .limit(1)
+                        .anyMatch(Step.BROADCAST_LOOKUP::equals);
+    }
+
     /** Whether some step depends on the order in which two topics got their records. */
     boolean goesByArrival() {
         return has(Step.JOIN) || has(Step.BROADCAST_LOOKUP);

@@ -25,11 +25,11 @@ public record Script(List<Sent> records, Optional<Growth> growth, long endMillis
     static final List<String> TOPICS = List.of(USES, PAYMENTS, PLANS, RATES, CUSTOMERS, NOTES);
     static final Duration DISORDER = Duration.ofSeconds(1);
     static final Duration ALLOWED_LATENESS = Duration.ofSeconds(5);
+    static final long LONGEST_WAIT_MILLIS = 12_000;
 
     private static final String FILLER = "#filler";
     private static final int FILLER_KEYS = 40;
     private static final long LENGTH_MILLIS = 40_000;
-    private static final long LONGEST_WAIT_MILLIS = 12_000;
 
     /** A lookup has only one right answer if no change follows its event closely. */
     private static final long QUIET_BEFORE_A_TARIFF_MILLIS = 1_000;

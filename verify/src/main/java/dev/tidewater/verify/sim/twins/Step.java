@@ -36,6 +36,10 @@ public enum Step {
     REMINDER;
 
     static final String NO_ROW = "none";
+
+    /** The start of a record that is dropped behind the next lookup. It must not change which rows the others see. */
+    static final String ALARM = "alarm:";
+
     static final Duration WINDOW = Duration.ofSeconds(2);
     static final Duration SLIDE = Duration.ofMillis(500);
     static final Duration GAP = Duration.ofMillis(600);

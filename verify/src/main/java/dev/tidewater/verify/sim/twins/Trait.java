@@ -5,6 +5,7 @@ import dev.tidewater.verify.sim.twins.Traffic.Senders;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A meeting of operators with traffic or faults that chance seldom brings about, so each has its share of the seeds.
@@ -38,7 +39,8 @@ public enum Trait {
     GROWTH_IN_TWO_STEPS,
     TURNS_AFTER_A_RAISE,
     LATE_USES_IN_A_CHAINED_WINDOW,
-    EVENTS_AND_TIMERS_AFTER_A_GROWTH;
+    EVENTS_AND_TIMERS_AFTER_A_GROWTH,
+    ALARMS_BEFORE_A_LOOKUP;
 
     /** By trait, the id of a page in {@code journal/bugs}. */
     private static final Map<Trait, String> OPEN_BUGS = Map.of();
@@ -137,6 +139,9 @@ public enum Trait {
                         && LOOKUP_BEHIND_A_KEY_BY.isIn(recipe);
             case EVENTS_AND_TIMERS_AFTER_A_GROWTH ->
                 recipe.has(Step.REMINDER) && traffic.growsUses() && traffic.hasBusyTariffs();
+            case ALARMS_BEFORE_A_LOOKUP ->
+                traffic.hasBusyTariffs()
+                        && IntStream.range(0, recipe.steps().size()).anyMatch(recipe::raisesAlarms);
             case LOST_TICKS -> recipe.troubles() == Troubles.Kind.LOST_TICKS;
             case LEVEL_RAISED_MIDWAY -> recipe.raisesLevel() && recipe.goesByArrival();
         };

@@ -2,7 +2,9 @@ package dev.tidewater.verify.sim.twins;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.controller.graph.Orders;
 import dev.tidewater.engine.controller.savepoints.Origin;
+import dev.tidewater.engine.controller.starts.EndOrder;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Result;
@@ -13,6 +15,7 @@ import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.SaveStatus;
+import dev.tidewater.engine.protocol.Until;
 import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.storage.checkpoint.JoinOrder;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
@@ -67,14 +70,25 @@ public final class Twin {
     private final Set<String> orderedJoins = new HashSet<>();
     private Graph graph;
     private Cluster.Build build;
+    private Optional<EndOrder> until = Optional.empty();
+    private boolean withholdsFillers;
 
     public Twin(World world, Scenario scenario, Recipe recipe, Script script) {
+        this(world, scenario, recipe, Extra.NONE, script);
+    }
+
+    public Twin(World world, Scenario scenario, Recipe recipe, Extra extra, Script script) {
         this.world = world;
         this.scenario = scenario;
         this.script = script;
-        this.observed = new Observed(recipe, script);
+        this.observed = new Observed(recipe, extra, script);
         this.graph = new Graph(
-                recipe, scenario.partitioner(), 1, world.dice().pick(List.of(Graph.Detour.values())), Script.USES);
+                recipe,
+                extra,
+                scenario.partitioner(),
+                1,
+                world.dice().pick(List.of(Graph.Detour.values())),
+                Script.USES);
         this.build = buildOf(graph, graph);
         this.cluster = new Cluster(world, scenario, _ -> build.job());
         this.operator = new Operator(world, scenario, cluster, Optional::empty);
@@ -109,6 +123,10 @@ public final class Twin {
         world.timeline().runFor(Math.max(0, leftMillis) * Timeline.MILLIS);
         patience.outwait(() -> judge(new Coverage()));
         world.timeline().runFor(2 * Timeline.SECONDS);
+        requireRightAnswersNow();
+    }
+
+    void requireRightAnswersNow() {
         judge(world.coverage()).ifPresent(fault -> {
             String name = history.disturbances().isEmpty()
                     ? "the undisturbed twin"
@@ -154,9 +172,28 @@ public final class Twin {
         return graph.recipe();
     }
 
+    List<Stage<?, ?>> stages() {
+        return build.job().stages();
+    }
+
     /** The topics that its stages read now. */
     List<String> inputs() {
         return build.job().stages().stream().map(Cluster.TOPICS::inputOf).toList();
+    }
+
+    /** Its inputs and its outputs. */
+    List<String> topicsInUse() {
+        return Cluster.TOPICS.usedBy(build.job());
+    }
+
+    /** For the next job that is created. */
+    void endAt(EndOrder order) {
+        until = Optional.of(order);
+        build = buildOf(graph, graph);
+    }
+
+    void withholdFillers() {
+        withholdsFillers = true;
     }
 
     void create() {
@@ -169,6 +206,9 @@ public final class Twin {
 
     void startWorkers() {
         await("the job to run", status -> {
+            if (status.until().filter(Until::hasEnded).isPresent()) {
+                return true;
+            }
             if (!status.running()) {
                 cluster.ensureWorkers(scenario.workers());
                 operator.client().command(new Command.Rescale(scenario.workers()), _ -> {});
@@ -242,7 +282,7 @@ public final class Twin {
                 goal, () -> operator.status().filter(isReached).isPresent() ? Optional.empty() : Optional.of(report()));
     }
 
-    private String report() {
+    String report() {
         return "the job says " + operator.status().map(JobStatus::problems);
     }
 
@@ -297,7 +337,9 @@ public final class Twin {
 
     private Cluster.Build buildOf(Graph next, Graph earlier) {
         joins.addAll(next.joins());
-        return new Cluster.Build(next.job(), String.valueOf(next.version()), _ -> {}, next.ordersAfter(earlier));
+        Orders usual = next.ordersAfter(earlier);
+        Orders orders = new Orders(usual.build(), usual.graphVersion(), usual.drops(), usual.starts(), until);
+        return new Cluster.Build(next.job(), String.valueOf(next.version()), _ -> {}, orders);
     }
 
     private Cluster.Build onStart(Machine machine) {
@@ -311,7 +353,10 @@ public final class Twin {
         }
     }
 
-    private void send(Sent sent) {
+    void send(Sent sent) {
+        if (withholdsFillers && sent.value() != null && !Script.counts(sent.value())) {
+            return;
+        }
         Map.Entry<Long, Integer> growth = history.growthsOf(sent.topic()).lowerEntry(sent.arrivalMillis());
         int count = growth != null ? growth.getValue() : scenario.partitions();
         int index = sent.topic().equals(Script.TARIFFS) ? 0 : scenario.partitionOf(sent.key(), count);
@@ -328,6 +373,9 @@ public final class Twin {
             observed.answers().add(topic, textOf(entry.key()), textOf(entry.value()));
         } else if (topic.equals(Graph.CHOICES.topic())) {
             observed.choices().add(textOf(entry.key()), textOf(entry.value()), nowMillis());
+        } else if (topic.equals(ExtraGraph.OUTPUT.topic())) {
+            observed.extras()
+                    .add(textOf(entry.key()), Optional.ofNullable(entry.value()).map(Twin::textOf));
         } else if (topic.equals(Graph.SILENCES.topic())) {
             observed.silences().add(textOf(entry.key()), textOf(entry.value()), nowMillis());
         }

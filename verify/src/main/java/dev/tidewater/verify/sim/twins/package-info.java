@@ -7,6 +7,6 @@
  * must see the first tariff, may see the second, and must not see the third. {@code RowRules} says so, each twin reports the row that it
  * saw, and the batch goes on with that row. If no node ran at the time, which {@code Witnesses} notes, the rules are wider.
  *
- * <p>To add an operator, start at {@code Step}. To aim seeds at some meeting of operators and traffic, add a {@code Trait}.
+ * <p>To add an operator, start at {@code Step}, or at {@code Extra} if no other need follow it. To aim seeds at some meeting of operators and traffic, add a {@code Trait}.
  */
 package dev.tidewater.verify.sim.twins;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /** The troubles that are in force: small ones that strike at random, and links that are cut. */
 public final class Weather {
@@ -43,6 +44,7 @@ public final class Weather {
     private final Slowness slowness = new Slowness();
     private final Dice dice;
     private final Coverage coverage;
+    private BooleanSupplier isCached = () -> false;
 
     Weather(Dice dice, Coverage coverage) {
         this.dice = dice;
@@ -60,6 +62,15 @@ public final class Weather {
         }
         coverage.reached(mishap);
         return true;
+    }
+
+    /** From now on the page cache has what this share of the reads want. It draws from dice of its own, so no other draw changes. */
+    public void cachePages(double share, Dice ownDice) {
+        isCached = () -> ownDice.chance(share);
+    }
+
+    public boolean isPageCached() {
+        return isCached.getAsBoolean();
     }
 
     /** Returns what puts the odds back. */

@@ -1,7 +1,8 @@
 package dev.tidewater.verify.sim.world;
 
 /** What every part of one run shares. */
-public record World(Timeline timeline, Dice dice, Weather weather, Coverage coverage, LevelChange levelChange) {
+public record World(
+        Timeline timeline, Dice dice, Weather weather, Coverage coverage, LevelChange levelChange, BrokerSize brokers) {
     public static final long LONGEST_DELAY_NANOS = 8 * Timeline.SECONDS;
 
     public static World create(Dice dice) {
@@ -9,8 +10,12 @@ public record World(Timeline timeline, Dice dice, Weather weather, Coverage cove
     }
 
     public static World create(Dice dice, LevelChange levelChange) {
+        return create(dice, levelChange, BrokerSize.USUAL);
+    }
+
+    public static World create(Dice dice, LevelChange levelChange, BrokerSize brokers) {
         Coverage coverage = new Coverage();
-        return new World(new Timeline(), dice, new Weather(dice, coverage), coverage, levelChange);
+        return new World(new Timeline(), dice, new Weather(dice, coverage), coverage, levelChange, brokers);
     }
 
     /** The time that one hop takes on a healthy network. It varies enough to reorder what is sent together. */

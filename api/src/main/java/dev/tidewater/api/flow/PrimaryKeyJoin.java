@@ -1,0 +1,54 @@
+package dev.tidewater.api.flow;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.StateSpec;
+import dev.tidewater.api.ValueSpec;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Joins two tables that have the same keys. */
+final class PrimaryKeyJoin<K, A, B, R> implements Operator<K, Either<Optional<A>, Optional<B>>> {
+    private final ValueSpec<A> left;
+    private final ValueSpec<B> right;
+    private final JoinedRow<K, A, B, R> result;
+
+    private PrimaryKeyJoin(
+            Name name, Route<K, Optional<A>> lefts, Route<K, Optional<B>> rights, JoinedRow<K, A, B, R> result) {
+        this.left = new ValueSpec<>(name.state("left-row"), Packing.contentOf(lefts.requireValueCodec()));
+        this.right = new ValueSpec<>(name.state("right-row"), Packing.contentOf(rights.requireValueCodec()));
+        this.result = result;
+    }
+
+    static <K, A, B, R> Flow<K, Optional<R>> attach(
+            String name, Route<K, Optional<A>> lefts, Route<K, Optional<B>> rights, JoinedRow.Joiner<A, B, R> joiner) {
+        return new KeyedFlow<>(lefts.union(rights), false)
+                .attach(
+                        name,
+                        null,
+                        (named, next) ->
+                                new PrimaryKeyJoin<>(named, lefts, rights, new JoinedRow<>(named, joiner, next)));
+    }
+
+    @Override
+    public List<StateSpec> states() {
+        return List.of(left, right, result.state());
+    }
+
+    @Override
+    public Set<Needs> needs() {
+        return Set.of(Needs.STATE);
+    }
+
+    @Override
+    public void accept(K key, Either<Optional<A>, Optional<B>> change, Context context) {
+        if (change instanceof Either.Left<Optional<A>, Optional<B>> row) {
+            JoinedRow.store(context.state(left), row.value());
+            result.update(
+                    key, row.value(), Optional.ofNullable(context.state(right).get()), context);
+        } else if (change instanceof Either.Right<Optional<A>, Optional<B>> row) {
+            JoinedRow.store(context.state(right), row.value());
+            result.update(key, Optional.ofNullable(context.state(left).get()), row.value(), context);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package dev.tidewater.engine.controller.starts;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Log;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.Until;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Turns an {@link EndOrder} into offsets. It changes nothing. */
+public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order, Consumer<String> onRefused) {
+    public void find(Consumer<Until> then) {
+        // A table comes last, so that it has every change that came before an event which the job will read.
+        List<String> topics = EndOrder.sourcesOf(job)
+                .map(Stage::input)
+                .distinct()
+                .sorted(Comparator.comparing(
+                        topic -> EndOrder.readersOf(job, topic).allMatch(stage -> Until.loadsRows(job, stage))))
+                .toList();
+        findEach(topics, new ArrayList<>(), then);
+    }
+
+    private void findEach(List<String> topics, List<Until.TopicEnd> found, Consumer<Until> then) {
+        if (found.size() == topics.size()) {
+            then.accept(new Until(order.given(), order.millis(), List.copyOf(found), false));
+            return;
+        }
+        String topic = topics.get(found.size());
+        findIn(topic, offsets -> {
+            found.add(new Until.TopicEnd(topic, offsets));
+            findEach(topics, found, then);
+        });
+    }
+
+    private void findIn(String topic, Consumer<List<Long>> then) {
+        Log log = ports.log();
+        survey.<Log.TopicInfo>askEach(1, (_, answer) -> log.describeTopic(topic, answer), infos -> {
+            List<Partition> partitions = IntStream.range(0, infos.getFirst().partitions())
+                    .mapToObj(index ->
+                            new Partition(topic, index, infos.getFirst().id()))
+                    .toList();
+            survey.<Log.Extent>askEach(
+                    partitions.size(),
+                    (index, answer) -> log.extent(partitions.get(index), answer),
+                    extents -> unlessGrown(partitions, extents, then));
+        });
+    }
+
+    /** The job will never hear of a further partition, so none may have had a record before these ends. */
+    private void unlessGrown(List<Partition> partitions, List<Log.Extent> extents, Consumer<List<Long>> then) {
+        String topic = partitions.getFirst().topic();
+        Partition next = new Partition(topic, partitions.size());
+        survey.<Boolean>askEach(1, (_, answer) -> ports.log().isAnnounced(next, answer), hasGrown -> {
+            if (hasGrown.getFirst()) {
+                findIn(topic, then);
+            } else {
+                lower(extents.stream().map(Log.Extent::end).toList(), limitsOf(topic), partitions, extents, then);
+            }
+        });
+    }
+
+    /** {@code latest} is no limit: unlike a start, an end lies behind an open transaction, and the job waits for that. */
+    private List<StartAt> limitsOf(String topic) {
+        Optional<StartAt> byStamps = order.millis()
+                .filter(_ -> EndOrder.readersOf(job, topic).anyMatch(stage -> order.isCutByStamps(job, stage)))
+                .map(StartAt.Time::new);
+        return Stream.concat(order.offsetsOf(job, topic).stream(), byStamps.stream())
+                .filter(limit -> !(limit instanceof StartAt.Latest))
+                .toList();
+    }
+
+    private void lower(
+            List<Long> ends,
+            List<StartAt> limits,
+            List<Partition> partitions,
+            List<Log.Extent> extents,
+            Consumer<List<Long>> then) {
+        if (limits.isEmpty()) {
+            then.accept(ends);
+            return;
+        }
+        survey.resolve(
+                limits.getFirst(),
+                partitions,
+                extents,
+                why -> onRefused.accept(why.replace("--start", "--until")),
+                offsets -> lower(
+                        IntStream.range(0, ends.size())
+                                .mapToObj(index -> Math.min(ends.get(index), offsets.get(index)))
+                                .toList(),
+                        limits.subList(1, limits.size()),
+                        partitions,
+                        extents,
+                        then));
+    }
+}

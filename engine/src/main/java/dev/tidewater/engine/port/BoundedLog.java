@@ -1,0 +1,142 @@
+package dev.tidewater.engine.port;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Kafka as a job that is to end sees it. Some topics stop at given offsets, and have no more partitions than were given. To the rest of the
+ * engine they are topics whose senders have fallen silent, so joins, tables, lags and the check for growth need no case of their own.
+ */
+public final class BoundedLog extends ForwardingLog {
+    private static final Duration EMPTY_READ = Duration.ofMillis(1);
+
+    private final Loop loop;
+    private Map<String, List<Long>> ends = Map.of();
+
+    public BoundedLog(Log outer, Loop loop) {
+        super(outer);
+        this.loop = loop;
+    }
+
+    /** @param byTopic the first offset of each partition that is not to be seen */
+    public BoundedLog endingAt(Map<String, List<Long>> byTopic) {
+        ends = byTopic;
+        return this;
+    }
+
+    @Override
+    public void read(Partition partition, long offset, int maxBytes, Consumer<Result<Records>> then) {
+        readBeforeEnd(partition, offset, answer -> super.read(partition, offset, maxBytes, answer), then);
+    }
+
+    @Override
+    public void readOn(
+            Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
+        readBeforeEnd(
+                partition, offset, answer -> super.readOn(partition, offset, leaderEpoch, maxBytes, answer), then);
+    }
+
+    /** Kafka is not asked at the end, since it would send what follows again in every round. */
+    private void readBeforeEnd(
+            Partition partition,
+            long offset,
+            Consumer<Consumer<Result<Records>>> read,
+            Consumer<Result<Records>> then) {
+        long end = endOf(partition);
+        if (end == Long.MAX_VALUE) {
+            read.accept(then);
+        } else if (offset >= end) {
+            loop.schedule(EMPTY_READ, () -> then.accept(Result.ok(Records.none(offset, end))));
+        } else {
+            read.accept(result -> then.accept(result.map(records -> records.endingAt(end))));
+        }
+    }
+
+    @Override
+    public void extent(Partition partition, Consumer<Result<Extent>> then) {
+        super.extent(partition, boundingExtent(partition, then));
+    }
+
+    @Override
+    public void estimateExtent(Partition partition, Consumer<Result<Extent>> then) {
+        super.estimateExtent(partition, boundingExtent(partition, then));
+    }
+
+    @Override
+    public void idleExtent(Partition partition, int partitions, Consumer<Result<Extent>> then) {
+        super.idleExtent(partition, partitions, boundingExtent(partition, then));
+    }
+
+    @Override
+    public void confirmEnd(Partition partition, Consumer<Result<Long>> then) {
+        super.confirmEnd(partition, result -> then.accept(result.map(boundOf(partition)::applyAsLong)));
+    }
+
+    @Override
+    public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+        super.findStableEnd(partition, result -> then.accept(result.map(boundOf(partition)::applyAsLong)));
+    }
+
+    @Override
+    public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
+        LongUnaryOperator bound = boundOf(partition);
+        super.confirmPosition(
+                partition,
+                result -> then.accept(result.map(
+                        end -> new Position(end.topicId(), bound.applyAsLong(end.offset()), end.leaderEpoch()))));
+    }
+
+    @Override
+    public void describeTopic(String topic, Consumer<Result<TopicInfo>> then) {
+        int most = partitionsOf(topic);
+        if (most == Integer.MAX_VALUE) {
+            super.describeTopic(topic, then);
+            return;
+        }
+        super.describeTopic(
+                topic,
+                result -> then.accept(result.map(info -> new TopicInfo(info.id(), Math.min(info.partitions(), most)))));
+    }
+
+    @Override
+    public void exists(Partition partition, Consumer<Result<Boolean>> then) {
+        denyOrAsk(partition, then, () -> super.exists(partition, then));
+    }
+
+    @Override
+    public void isAnnounced(Partition partition, Consumer<Result<Boolean>> then) {
+        denyOrAsk(partition, then, () -> super.isAnnounced(partition, then));
+    }
+
+    private void denyOrAsk(Partition partition, Consumer<Result<Boolean>> then, Runnable ask) {
+        if (partition.index() >= partitionsOf(partition.topic())) {
+            loop.schedule(0, () -> then.accept(Result.ok(false)));
+        } else {
+            ask.run();
+        }
+    }
+
+    private Consumer<Result<Extent>> boundingExtent(Partition partition, Consumer<Result<Extent>> then) {
+        LongUnaryOperator bound = boundOf(partition);
+        return result -> then.accept(
+                result.map(extent -> new Extent(bound.applyAsLong(extent.start()), bound.applyAsLong(extent.end()))));
+    }
+
+    private LongUnaryOperator boundOf(Partition partition) {
+        long end = endOf(partition);
+        return offset -> Math.min(offset, end);
+    }
+
+    private long endOf(Partition partition) {
+        List<Long> offsets = ends.getOrDefault(partition.topic(), List.of());
+        return partition.index() < offsets.size() ? offsets.get(partition.index()) : Long.MAX_VALUE;
+    }
+
+    private int partitionsOf(String topic) {
+        List<Long> offsets = ends.get(topic);
+        return offsets == null ? Integer.MAX_VALUE : offsets.size();
+    }
+}

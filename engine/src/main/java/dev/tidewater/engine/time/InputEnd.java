@@ -1,0 +1,23 @@
+package dev.tidewater.engine.time;
+
+import java.util.Optional;
+
+/**
+ * Where one partition ends for a job that was created with {@code --until}.
+ *
+ * @param lastWatermark empty if the job ends at offsets alone, and so closes only the windows that the records themselves close
+ * @param dropsLaterEvents whether an event whose time is above that watermark is passed over
+ */
+public record InputEnd(long offset, Optional<Long> lastWatermark, boolean dropsLaterEvents) {
+    boolean drops(long eventMillis) {
+        return dropsLaterEvents && lastWatermark.isPresent() && eventMillis > lastWatermark.get();
+    }
+
+    long cap(long watermark) {
+        return lastWatermark.isPresent() ? Math.min(watermark, lastWatermark.get()) : watermark;
+    }
+
+    long watermarkAt(long readOffset) {
+        return readOffset >= offset ? lastWatermark.orElse(WatermarkRule.NONE) : WatermarkRule.NONE;
+    }
+}
