@@ -13,12 +13,15 @@ import java.util.function.LongSupplier;
 /**
  * Times each broker by the quickest of the calls that are made anyway. Only a broker that has answered none of them quickly is pinged,
  * so a node that is busy and well sends nothing more. A stall that the {@link LossProbe} finds counts instead of the quickest call.
+ *
+ * <p>A poll asks its broker to wait for records, so only a quick one says anything about the way there.
  */
 final class RoundTrips {
     private static final long NONE = Long.MAX_VALUE;
 
     private static final class Calls {
         int open;
+        int openPolls;
         long unansweredSinceMillis = NONE;
         boolean pinging;
 
@@ -41,26 +44,31 @@ final class RoundTrips {
 
     void onCall(Endpoint broker, Lane lane) {
         Calls calls = of(broker);
-        calls.unansweredSinceMillis = Math.min(calls.unansweredSinceMillis, nowMillis.getAsLong());
-        if (lane == Lane.PING) {
-            calls.pinging = true;
-        } else {
-            calls.open++;
-            calls.used = true;
+        switch (lane) {
+            case PING -> calls.pinging = true;
+            case POLL -> calls.openPolls++;
+            default -> calls.open++;
+        }
+        calls.used |= lane != Lane.PING;
+        if (lane != Lane.POLL) {
+            calls.unansweredSinceMillis = Math.min(calls.unansweredSinceMillis, nowMillis.getAsLong());
         }
     }
 
     void onEnded(Endpoint broker, Lane lane, long madeMillis, boolean answered) {
         Calls calls = of(broker);
         long now = nowMillis.getAsLong();
-        if (lane == Lane.PING) {
-            calls.pinging = false;
-        } else {
-            calls.open--;
-            calls.quickWithoutPing |= answered && now - madeMillis < RoundTrip.SLOW_MILLIS / 2;
+        switch (lane) {
+            case PING -> calls.pinging = false;
+            case POLL -> calls.openPolls--;
+            default -> calls.open--;
         }
         if (answered) {
-            calls.quickestMillis = Math.min(calls.quickestMillis, now - madeMillis);
+            boolean isQuick = now - madeMillis < RoundTrip.SLOW_MILLIS / 2;
+            calls.quickWithoutPing |= isQuick && lane != Lane.PING;
+            if (isQuick || lane != Lane.POLL) {
+                calls.quickestMillis = Math.min(calls.quickestMillis, now - madeMillis);
+            }
             calls.unansweredSinceMillis = calls.open > 0 || calls.pinging ? now : NONE;
         }
         if (losses.onEnded(broker, lane, now - madeMillis, answered, now) && !calls.pinging) {
@@ -82,7 +90,7 @@ final class RoundTrips {
                 ping.accept(broker);
             }
             calls.quickestMillis = NONE;
-            calls.used = calls.open > 0;
+            calls.used = calls.open + calls.openPolls > 0;
             calls.quickWithoutPing = false;
         }
         return trips;

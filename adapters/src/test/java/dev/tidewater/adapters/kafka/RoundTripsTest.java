@@ -36,6 +36,51 @@ class RoundTripsTest {
     }
 
     @Test
+    void aPollThatWaitsForRecordsDoesNotMakeItsBrokerSlow() {
+        call(Lane.READ, 2);
+        assertThat(read()).containsExactly(2L);
+
+        call(Lane.POLL, 102);
+        call(Lane.POLL, 101);
+        assertThat(read()).isEmpty();
+
+        answerPings(1, 1);
+        call(Lane.POLL, 102);
+        assertThat(read()).containsExactly(1L);
+    }
+
+    @Test
+    void norDoesOneThatIsStillWaiting() {
+        trips.onCall(BROKER, Lane.POLL);
+        call(Lane.READ, 2);
+        assertThat(read()).containsExactly(2L);
+
+        nowMillis += RoundTrip.SLOW_MILLIS;
+        assertThat(read()).isEmpty();
+    }
+
+    @Test
+    void aPollThatFindsRecordsAtOnceSavesThePing() {
+        call(Lane.POLL, 3);
+
+        assertThat(read()).containsExactly(3L);
+        assertThat(pings).isZero();
+    }
+
+    @Test
+    void aBrokerThatFallsSilentDuringAPollIsFoundByAPing() {
+        trips.onCall(BROKER, Lane.POLL);
+        call(Lane.READ, 2);
+        read();
+
+        nowMillis += 250;
+        read();
+        nowMillis += 250;
+
+        assertThat(read()).singleElement().matches(millis -> millis >= 250);
+    }
+
+    @Test
     void aBrokerThatRefusesIsPingedUntilItAnswersThoughNothingElseGoesThere() {
         trips.onCall(BROKER, Lane.READ);
         trips.onEnded(BROKER, Lane.READ, 0, false);

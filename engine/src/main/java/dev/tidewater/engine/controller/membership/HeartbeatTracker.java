@@ -105,7 +105,9 @@ public final class HeartbeatTracker {
         /** Whether its worker has asked for another term since it was last heard. */
         boolean abandoned;
 
-        private long firstHeardNanos = Long.MAX_VALUE;
+        /** Since when this leader has heard it, and so answered it, without a break as long as its timeout. */
+        private long hearingSinceNanos;
+
         private long serial;
         private long reportSerial;
         /** When it would have been silent for too long, had it not said that it is busy. */
@@ -122,13 +124,21 @@ public final class HeartbeatTracker {
             return report;
         }
 
+        private void onHeard(long nowNanos) {
+            if (report.isEmpty() || nowNanos - heardNanos >= timeoutNanos) {
+                hearingSinceNanos = nowNanos;
+            }
+            heardNanos = nowNanos;
+            disconnects = 0;
+        }
+
         boolean isOverdue(long nowNanos) {
             return Math.min(deadlineNanos, reportDeadlineNanos) <= nowNanos;
         }
 
         /** For one that is alive. */
         boolean isResponsive(long nowNanos) {
-            return firstHeardNanos != Long.MAX_VALUE && !isOverdue(nowNanos);
+            return report.isPresent() && !isOverdue(nowNanos);
         }
 
         /** Whether it has missed two heartbeats. */
@@ -233,16 +243,15 @@ public final class HeartbeatTracker {
             presence.faultChangedNanos = context.nanos();
         }
         presence.fault = fault;
-        presence.firstHeardNanos = Math.min(presence.firstHeardNanos, context.nanos());
+        hear(presence, heartbeat.serial());
         presence.report = Optional.of(report);
         presence.stalled = isStalled(report);
         for (ReportWatch watch : watches) {
             watch.onReport(member.term(), report);
         }
-        // What it says to a new leader at first is about the time before.
+        // What it says at first to a new leader, or to one that has stood still, is about the time before.
         presence.unanswered =
-                heartbeat.unanswered() && context.nanos() - presence.firstHeardNanos > presence.timeoutNanos;
-        hear(presence, heartbeat.serial());
+                heartbeat.unanswered() && context.nanos() - presence.hearingSinceNanos > presence.timeoutNanos;
         return true;
     }
 
@@ -270,8 +279,7 @@ public final class HeartbeatTracker {
         presence.serial = serial;
         presence.deadlineNanos = context.nanos() + presence.timeoutNanos;
         presence.reportDeadlineNanos = Long.MAX_VALUE;
-        presence.heardNanos = context.nanos();
-        presence.disconnects = 0;
+        presence.onHeard(context.nanos());
         presence.abandoned = false;
         presence.starting = false;
     }
@@ -293,8 +301,7 @@ public final class HeartbeatTracker {
         Presence presence = of(member.term());
         presence.reportDeadlineNanos = Math.min(presence.reportDeadlineNanos, presence.deadlineNanos);
         presence.deadlineNanos = Math.max(presence.deadlineNanos, context.nanos() + presence.timeoutNanos);
-        presence.heardNanos = context.nanos();
-        presence.disconnects = 0;
+        presence.onHeard(context.nanos());
         presence.behindSinceNanos = Long.MAX_VALUE;
         presence.wellSinceNanos = Long.MAX_VALUE;
     }
