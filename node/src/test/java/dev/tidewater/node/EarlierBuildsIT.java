@@ -61,7 +61,7 @@ class EarlierBuildsIT {
         try (TestCluster cluster = new TestCluster(directory)) {
             new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=1")
                     .succeeds();
-            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 1 to 3");
+            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 1 to 4");
 
             assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
         }
@@ -73,7 +73,7 @@ class EarlierBuildsIT {
         try (TestCluster cluster = new TestCluster(directory)) {
             new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=1")
                     .succeeds();
-            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 1 to 3");
+            assertThat(cluster.run("raise-feature-level", "--yes").succeeds()).contains("from feature level 1 to 4");
 
             assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
         }

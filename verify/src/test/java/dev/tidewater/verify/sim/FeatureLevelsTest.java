@@ -54,14 +54,14 @@ class FeatureLevelsTest extends StagedJob {
         startAndServeEveryKey();
         world.timeline().runFor(90 * SECONDS);
 
-        assertThat(features().level()).isEqualTo(3);
+        assertThat(features().level()).isEqualTo(4);
         assertThat(features().waiting()).isEmpty();
-        assertThat(controlFormats).containsOnly(CONTROL_FORMAT + 3);
-        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 3);
+        assertThat(controlFormats).containsOnly(CONTROL_FORMAT + 4);
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 4);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 2, 3})
     void aPinnedJobKeepsTheOlderFormatsUntilAnOperatorRaisesIt(int level) {
         cluster.pinFeatureLevel(level);
         startAndServeEveryKey();
@@ -78,12 +78,12 @@ class FeatureLevelsTest extends StagedJob {
         commitFormats.clear();
         serveEveryKey();
 
-        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 3);
+        assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 4);
         assertThat(terms()).isEqualTo(terms);
     }
 
     @ParameterizedTest
-    @CsvSource({"1, level 1", "2, levels 1 to 2"})
+    @CsvSource({"1, level 1", "2, levels 1 to 2", "3, levels 1 to 3"})
     void theLevelRisesByItselfOnlyOnceTheLastWorkerIsReplaced(int level, String supported) {
         cluster.installTidewater(_ -> new FeatureLevels(1, level));
         startAndServeEveryKey();
@@ -137,7 +137,7 @@ class FeatureLevelsTest extends StagedJob {
         cluster.addWorker("older");
         await("the refusal", () -> !lastWords.isEmpty());
 
-        assertThat(lastWords.getFirst()).contains("supports feature level 1, but the job is at level 3");
+        assertThat(lastWords.getFirst()).contains("supports feature level 1, but the job is at level 4");
         await(
                 "the status to say so",
                 () -> operator.status().orElseThrow().problems().toString().contains("older was refused"));
@@ -164,7 +164,7 @@ class FeatureLevelsTest extends StagedJob {
         world.timeline().runFor(30 * SECONDS);
 
         assertThat(written).isEmpty();
-        assertThat(answers.toString()).contains("supports feature level 1, but the job is at level 3");
+        assertThat(answers.toString()).contains("supports feature level 1, but the job is at level 4");
     }
 
     @Test
@@ -172,14 +172,14 @@ class FeatureLevelsTest extends StagedJob {
         cluster.pinFeatureLevel(1);
         startAndServeEveryKey();
 
-        operator.client().remedy(new Remedy.RaiseFeatureLevel(Optional.of(3)), true, _ -> {
+        operator.client().remedy(new Remedy.RaiseFeatureLevel(Optional.of(4)), true, _ -> {
             cluster.controllers().forEach(Machine::kill);
             cluster.controllers().forEach(cluster::boot);
         });
         awaitLatestLevel();
         serveEveryKey();
 
-        assertThat(commitFormats).endsWith(JOURNAL_FORMAT + 3);
+        assertThat(commitFormats).endsWith(JOURNAL_FORMAT + 4);
     }
 
     /** In the middle of a move, the store gets no copy of the control state until workers have ended that move. */
@@ -214,9 +214,9 @@ class FeatureLevelsTest extends StagedJob {
         startAndServeEveryKey();
 
         assertThat(raise(Optional.of(0), true).text()).contains("never lowered");
-        assertThat(raise(Optional.of(4), true).text()).contains("supports only feature levels 1 to 3");
+        assertThat(raise(Optional.of(5), true).text()).contains("supports only feature levels 1 to 4");
         world.timeline().runFor(10 * SECONDS);
-        assertThat(features().level()).isEqualTo(3);
+        assertThat(features().level()).isEqualTo(4);
     }
 
     private void assertHeld(String why) {
@@ -227,10 +227,10 @@ class FeatureLevelsTest extends StagedJob {
 
     private void awaitLatestLevel() {
         await(
-                "level 3",
+                "level 4",
                 () -> operator.status()
                         .flatMap(job -> job.features())
-                        .filter(it -> it.level() == 3 && it.waiting().isEmpty())
+                        .filter(it -> it.level() == 4 && it.waiting().isEmpty())
                         .isPresent());
         world.timeline().runFor(SECONDS);
     }

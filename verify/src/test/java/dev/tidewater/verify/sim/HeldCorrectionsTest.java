@@ -163,11 +163,11 @@ class HeldCorrectionsTest {
             job.cluster.boot(controller);
         }
         job.await(
-                "level 3",
+                "level 4",
                 () -> job.operator
                         .status()
                         .flatMap(JobStatus::features)
-                        .filter(features -> features.level() == 3)
+                        .filter(features -> features.level() == 4)
                         .isPresent());
         job.world.timeline().runFor(5 * Timeline.SECONDS);
         job.send("uses", keyIn(0, 0), "30");

@@ -214,7 +214,7 @@ class CatalogTest {
                 ID.prefix() + "manifest",
                 new ByteWriter(4).writeInt(later.length).write(later).toArray());
         assertThat(entry().problem())
-                .contains("has format 99, which is feature level 97, but this build supports levels 1 to 3");
+                .contains("has format 99, which is feature level 97, but this build supports levels 1 to 4");
     }
 
     @Test
