@@ -86,6 +86,14 @@ public interface Codec<T> {
         return format();
     }
 
+    /**
+     * For a codec whose settings can give some keys other bytes under one {@link #keyFormat}, as when nulls are left out: a print of how
+     * it writes each field, by the field's path. An upgrade is refused if a path has another print than before.
+     */
+    default Map<String, String> keyPrints() {
+        return Map.of();
+    }
+
     /** The other formats that {@link #decode} reads. It is not told which it is given, so the bytes must show that. */
     default Set<String> olderFormats() {
         return Set.of();

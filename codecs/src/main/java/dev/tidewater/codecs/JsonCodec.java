@@ -21,6 +21,7 @@ import dev.tidewater.api.BadRecordException;
 import dev.tidewater.api.Codec;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +185,11 @@ public final class JsonCodec<T> implements Codec<T> {
         boolean keepsOffsets = !mapper.isEnabled(DeserializationFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
                 && JsonFields.hasOffset(type, mapper);
         return format() + (sortsSets ? "/sorted-sets" : "") + (keepsOffsets ? "/offsets" : "");
+    }
+
+    @Override
+    public Map<String, String> keyPrints() {
+        return JsonKeyPrints.of(type, mapper);
     }
 
     @Override

@@ -74,6 +74,11 @@ final class JsonFields extends JsonFormatVisitorWrapper.Base {
         return found.get();
     }
 
+    /** Its properties, subtypes or elements, by escaped names. */
+    static Map<String, JavaType> membersOf(JavaType type, ObjectMapper mapper) {
+        return shapeOf(type, mapper).members();
+    }
+
     /** Throws {@link IllegalArgumentException} if another process could write the same key with its properties in another order. */
     static void requireFixedOrder(Class<?> type, ObjectMapper mapper) {
         String unused = Shape.describe(mapper.constructType(type), each -> {

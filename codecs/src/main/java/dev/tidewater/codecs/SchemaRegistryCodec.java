@@ -218,6 +218,11 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
     }
 
     @Override
+    public Map<String, String> keyPrints() {
+        return stored.keyPrints();
+    }
+
+    @Override
     public Set<String> olderFormats() {
         return stored.olderFormats();
     }

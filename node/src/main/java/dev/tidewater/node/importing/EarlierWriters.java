@@ -39,7 +39,8 @@ final class EarlierWriters {
                 .toList();
         JobSchema own = new JobSchema(asImported(importing, stages), abandoned, true)
                 .withPrints(importing.prints())
-                .withCanonicalKeys(importing.canonicalKeys());
+                .withCanonicalKeys(importing.canonicalKeys())
+                .withKeyPrints(importing.keyPrints());
         Set<Place> kept = new HashSet<>();
         for (StageLayout stage : stages) {
             requireSameSides(own, exported, stage.stage().name());
@@ -152,7 +153,8 @@ final class EarlierWriters {
                     .toList();
             laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields())
                     .withPrints(own.prints())
-                    .withCanonicalKeys(own.canonicalKeys()));
+                    .withCanonicalKeys(own.canonicalKeys())
+                    .withKeyPrints(own.keyPrints()));
         }
         return laidOut.stream().distinct().toList();
     }

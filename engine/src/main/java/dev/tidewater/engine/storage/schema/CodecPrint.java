@@ -60,7 +60,7 @@ public record CodecPrint(@Field(1) Place place, @Field(2) String hash) {
         return codecs;
     }
 
-    private static Map<Place, Codec<?>> codecsIn(String stage, StateSpec spec) {
+    static Map<Place, Codec<?>> codecsIn(String stage, StateSpec spec) {
         Map<Place, Codec<?>> codecs = new LinkedHashMap<>();
         Place values = new Place(stage, spec.name(), false);
         switch (spec) {

@@ -65,14 +65,15 @@ public final class Compatibility {
 
     /** As {@link #ofWiring(JobSchema, JobSchema)}, and why it would take a key for another. */
     public static Optional<String> ofKeys(JobSchema code, JobSchema job) {
-        return ofEachStage(code, job, Compatibility::ofKeys);
+        return ofEachStage(code, job, Compatibility::ofKeys).or(() -> KeyPrint.obstacleInStages(code, job));
     }
 
     private static Optional<String> ofState(JobSchema reader, JobSchema writer) {
         return ofEachStage(
-                reader,
-                writer,
-                (now, then) -> movedState(reader, now, then).or(() -> ofStage(now, then, reader.abandoned())));
+                        reader,
+                        writer,
+                        (now, then) -> movedState(reader, now, then).or(() -> ofStage(now, then, reader.abandoned())))
+                .or(() -> KeyPrint.obstacle(reader, writer));
     }
 
     /** An operator leaves its input's stage if another is put before it, or if its keys come in several schemas. Both can be undone. */

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * @param sameFields the states and internal topics of which an operator has said that no stored field is lost or retyped
  * @param prints those of its hand-written codecs. Earlier releases took none
  * @param canonicalKeys see {@link CanonicalKeys}
+ * @param keyPrints those of its stored keys. Earlier releases took none
  */
 public record JobSchema(
         @Field(1) List<StageSchema> stages,
@@ -37,7 +38,8 @@ public record JobSchema(
         @Field(value = 3, optional = true) boolean namesLostFields,
         @Field(60) List<String> sameFields,
         @Field(108) List<CodecPrint> prints,
-        @Field(1095) List<String> canonicalKeys) {
+        @Field(1095) List<String> canonicalKeys,
+        @Field(1320) List<KeyPrint> keyPrints) {
     private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
@@ -305,15 +307,20 @@ public record JobSchema(
     private record Both<T>(T now, T then) {}
 
     public JobSchema(List<StageSchema> stages, List<String> abandoned, boolean namesLostFields) {
-        this(stages, abandoned, namesLostFields, List.of(), List.of(), List.of());
+        this(stages, abandoned, namesLostFields, List.of(), List.of(), List.of(), List.of());
     }
 
     public JobSchema withPrints(List<CodecPrint> taken) {
-        return new JobSchema(stages, abandoned, namesLostFields, sameFields, List.copyOf(taken), canonicalKeys);
+        return new JobSchema(
+                stages, abandoned, namesLostFields, sameFields, List.copyOf(taken), canonicalKeys, keyPrints);
     }
 
     public JobSchema withCanonicalKeys(List<String> places) {
-        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, places);
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, places, keyPrints);
+    }
+
+    public JobSchema withKeyPrints(List<KeyPrint> taken) {
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, canonicalKeys, taken);
     }
 
     public JobSchema withSameFields(List<String> names) {
@@ -323,7 +330,8 @@ public record JobSchema(
                 namesLostFields,
                 names.stream().distinct().sorted().toList(),
                 prints,
-                canonicalKeys);
+                canonicalKeys,
+                keyPrints);
     }
 
     public static JobSchema of(Job job, List<String> abandoned) {
@@ -331,7 +339,8 @@ public record JobSchema(
                         job.stages().stream().map(stage -> describe(job, stage)).toList(),
                         abandoned.stream().sorted().toList(),
                         true)
-                .withCanonicalKeys(CanonicalKeys.in(job));
+                .withCanonicalKeys(CanonicalKeys.in(job))
+                .withKeyPrints(KeyPrint.allIn(CodecPrint.codecsIn(job)));
     }
 
     public List<String> stageNames() {
@@ -349,7 +358,8 @@ public record JobSchema(
                 namesLostFields,
                 sameFields,
                 prints,
-                canonicalKeys);
+                canonicalKeys,
+                keyPrints);
     }
 
     /**
@@ -376,7 +386,15 @@ public record JobSchema(
                 .filter(print -> heir.stageNamed(print.place().stage()).isPresent())
                 .toList();
         return new JobSchema(
-                carried, abandoned, namesLostFields, sameFields, kept, CanonicalKeys.carriedOver(this, heir));
+                carried,
+                abandoned,
+                namesLostFields,
+                sameFields,
+                kept,
+                CanonicalKeys.carriedOver(this, heir),
+                keyPrints.stream()
+                        .filter(print -> heir.stageNamed(print.place().stage()).isPresent())
+                        .toList());
     }
 
     Optional<StageSchema> stageNamed(String name) {

@@ -93,7 +93,8 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
                 writer.namesLostFields(),
                 writer.sameFields(),
                 writer.prints(),
-                writer.canonicalKeys());
+                writer.canonicalKeys(),
+                writer.keyPrints());
     }
 
     /** The names of some stages that are to be dropped, and of the fronts that they may have. */

@@ -209,9 +209,12 @@ public final class UndeclaredStates {
                                 .toList(),
                         true)
                 .withPrints(CodecPrint.allIn(stage, spec));
-        byte[] bytes = FORMAT.encode(schema);
+        JobSchema withKeys = schema.withKeyPrints(KeyPrint.allIn(CodecPrint.codecsIn(stage, spec)));
+        byte[] whole = FORMAT.encode(withKeys);
+        // A hash must be the same in every release, and earlier ones took no prints of keys.
+        byte[] bytes = whole.length <= MAX_LAYOUT_BYTES ? whole : FORMAT.encode(schema);
         return new Used(
-                schema,
+                withKeys,
                 bytes.length <= MAX_LAYOUT_BYTES
                         ? Base64.getEncoder().encodeToString(bytes)
                         : HASH + Long.toHexString(Hashing.xxh3_64().hashBytesToLong(bytes)));
