@@ -599,6 +599,7 @@
 - [PB11. Windows that were open when an upgrade added `earlyEvery` gave no early result](bugs/bug-PB11-early-results-added-to-open-windows.md)
 - [PB12. A record that hung in an added partition ended one worker after another](bugs/bug-PB12-hang-in-an-added-partition.md)
 - [PB13. A forced skip of a timer that had gone kept every change of the graph from beginning](bugs/bug-PB13-forced-skip-never-spent.md)
+- [PB1a. Keys that differed only in a field which the job lacks were merged](bugs/bug-PB1a-keys-with-an-unread-field-merge.md)
 - [PB2. A skip behind `joinAsOf` dropped all of a key's records of that instant](bugs/bug-PB2-skip-drops-a-whole-instant.md)
 - [PB3. After a skip of one result of a window `withUpdates()`, that window gave no more](bugs/bug-PB3-skipped-result-silences-a-window.md)
 - [PB4. An upgrade could swap a join's sides if both came from one topic](bugs/bug-PB4-swapped-sides-of-one-topic.md)

@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import dev.tidewater.api.spi.RecordFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -27,6 +28,14 @@ public interface Codec<T> {
     /** As {@link #decode}, for a record of a topic that others write. It may refuse what only a job's own state has reason to hold. */
     default T decodeInput(byte[] bytes, int offset, int length) {
         return decode(bytes, offset, length);
+    }
+
+    /**
+     * For an input's key that {@link #decodeInput} has read: a field with a value that it skipped, although nobody has told it to.
+     * That field may be all that tells two keys apart. A codec that wraps another should pass the call on.
+     */
+    default Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+        return Optional.empty();
     }
 
     /**

@@ -88,12 +88,16 @@ public final class AvroCodec<T> implements Codec<T> {
 
     /**
      * Reads whatever a registry's schemas wrote that this one can resolve, and registers this one for an output. State and internal topics keep
-     * this codec's form, which is {@link #fingerprinted} if it was bare.
+     * this codec's form, which is {@link #fingerprinted} if it was bare. A key may lose a field only if one of the other schemas that were named has it.
      */
     public SchemaRegistryCodec<T> in(SchemaRegistry registry) {
         AvroCodec<T> bare = new AvroCodec<>(model, schema, new byte[0], sortsMaps, acceptsLosses);
+        Set<List<String>> ignored = versions.values().stream()
+                .filter(version -> !version.isOwn())
+                .flatMap(version -> AvroResolutions.skippedFields(version.schema(), schema, model).stream())
+                .collect(Collectors.toSet());
         return new SchemaRegistryCodec<>(
-                header.length == 0 ? fingerprinted() : this, new AvroInRegistry<>(bare, schema), registry);
+                header.length == 0 ? fingerprinted() : this, new AvroInRegistry<>(bare, schema, ignored), registry);
     }
 
     // Keeps stored keys with a map in them reachable. Off by default, since equal keys can then have different bytes.

@@ -10,8 +10,12 @@ import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaNormalization;
 
-/** Resolves a sender's schema against the job's, as Avro specifies. */
-record AvroInRegistry<T>(AvroCodec<T> bare, Schema own) implements RegistryFormat<T> {
+/**
+ * Resolves a sender's schema against the job's, as Avro specifies.
+ *
+ * @param ignored the {@linkplain AvroResolutions#skippedFields fields} that the job's author knows it to lack
+ */
+record AvroInRegistry<T>(AvroCodec<T> bare, Schema own, Set<List<String>> ignored) implements RegistryFormat<T> {
     @Override
     public SchemaRegistry.Type type() {
         return SchemaRegistry.Type.AVRO;
@@ -24,7 +28,20 @@ record AvroInRegistry<T>(AvroCodec<T> bare, Schema own) implements RegistryForma
 
     @Override
     public Reader<T> readerOf(SchemaText text) {
-        return bare.readerOf(parse(text));
+        Schema sent = parse(text);
+        Reader<T> plain = bare.readerOf(sent);
+        Optional<AvroUnreadFields> unread = AvroUnreadFields.between(AvroRenames.undoneIn(sent, own), own, ignored);
+        return new Reader<>() {
+            @Override
+            public T read(byte[] bytes, int offset, int length) {
+                return plain.read(bytes, offset, length);
+            }
+
+            @Override
+            public Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+                return unread.flatMap(fields -> fields.firstIn(bytes, offset, length));
+            }
+        };
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.codecs;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,19 @@ final class AvroResolutions {
                 .filter(leaf -> !(leaf instanceof Resolver.EnumAdjust) && AvroUnits.differ(leaf.writer, leaf.reader))
                 .map(leaf -> leaf.writer + " would be read as " + leaf.reader);
         return Stream.concat(ofUnits, AvroRenames.doubts(written, reader)).findFirst();
+    }
+
+    /** The written fields that the reader lacks, each as the full name that the reader has for its record, and its own. */
+    static Set<List<String>> skippedFields(Schema written, Schema reader, GenericData model) {
+        Set<List<String>> skipped = new HashSet<>();
+        for (Resolver.Action action : actionsOf(written, reader, model)) {
+            if (action instanceof Resolver.RecordAdjust record) {
+                record.writer.getFields().stream()
+                        .filter(field -> record.fieldActions[field.pos()] instanceof Resolver.Skip)
+                        .forEach(field -> skipped.add(List.of(record.writer.getFullName(), field.name())));
+            }
+        }
+        return skipped;
     }
 
     /** Other languages' clients register names and defaults that Java's would not. */

@@ -53,6 +53,7 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectWriter outputWriter;
     private final ObjectMapper mapper;
     private final JsonLosses losses;
+    private final JsonUnreadFields unreadFields;
     private final Sorting sorting;
     private final boolean sortsSets;
     private final boolean isForKeys;
@@ -80,6 +81,7 @@ public final class JsonCodec<T> implements Codec<T> {
         ObjectMapper storing = isForKeys || !JsonTimes.HAS_JAR ? publishing : JsonZones.keptIn(publishing);
         this.outputWriter = sortingIn(publishing).writerFor(type);
         this.writer = sortingIn(storing).writerFor(type);
+        this.unreadFields = new JsonUnreadFields(mapper, reader);
         this.losses = new JsonLosses(mapper, isForKeys);
     }
 
@@ -307,6 +309,11 @@ public final class JsonCodec<T> implements Codec<T> {
     @Override
     public T decodeInput(byte[] bytes, int offset, int length) {
         return decode(bytes, offset, length, true);
+    }
+
+    @Override
+    public Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+        return unreadFields.firstIn(bytes, offset, length);
     }
 
     private T decode(byte[] bytes, int offset, int length, boolean isInput) {

@@ -13,7 +13,17 @@ record JsonInRegistry<T>(Codec<T> json, Supplier<String> schemaText) implements 
 
     @Override
     public Reader<T> readerOf(SchemaText written) {
-        return json::decodeInput;
+        return new Reader<>() {
+            @Override
+            public T read(byte[] bytes, int offset, int length) {
+                return json.decodeInput(bytes, offset, length);
+            }
+
+            @Override
+            public Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+                return json.unreadFieldIn(bytes, offset, length);
+            }
+        };
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -36,6 +37,11 @@ public final class OneSchemaKeys {
                                 + " To read both ids, start a new job without that call");
             }
             return key;
+        }
+
+        @Override
+        public Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+            return keys.unreadFieldIn(bytes, offset, length);
         }
 
         @Override

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -100,6 +101,12 @@ public final class RegistryCodec<T> implements Codec<T> {
         } catch (UnknownSchemaException e) {
             throw RegistryFraming.underItsId(e, bytes, offset);
         }
+    }
+
+    @Override
+    public Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+        int framing = framingBytes(bytes, offset, length);
+        return body.unreadFieldIn(bytes, offset + framing, length - framing);
     }
 
     @Override

@@ -7,6 +7,11 @@ import java.util.Optional;
 interface RegistryFormat<T> {
     interface Reader<T> {
         T read(byte[] bytes, int offset, int length);
+
+        /** See {@link Codec#unreadFieldIn}. */
+        default Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+            return Optional.empty();
+        }
     }
 
     SchemaRegistry.Type type();

@@ -6,6 +6,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -195,6 +196,12 @@ public final class SchemaRegistryCodec<T> implements RemoteSchemaCodec<T> {
             throw RegistryFraming.unreadable(
                     RegistryFraming.headerOf(RegistryFraming.idOf(bytes, offset, length)), e.why());
         }
+    }
+
+    @Override
+    public Optional<String> unreadFieldIn(byte[] bytes, int offset, int length) {
+        return writers.readerOf(RegistryFraming.idOf(bytes, offset, length))
+                .unreadFieldIn(bytes, offset + RegistryFraming.HEADER_BYTES, length - RegistryFraming.HEADER_BYTES);
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.tidewater.api.Codec;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
 import org.junit.jupiter.api.Test;
@@ -80,7 +81,7 @@ class AvroInputsTest {
                 "AVRO", "", record("{'name':'v','type':'int'},{'name':'l','type':'Line'}"), List.of(line));
         Schema own = schemaOf("'v','type':'int'");
 
-        assertThat(new AvroInRegistry<>(AvroCodec.of(own), own)
+        assertThat(new AvroInRegistry<>(AvroCodec.of(own), own, Set.of())
                         .readerOf(usage)
                         .read(new byte[] {6, 0}, 0, 2)
                         .get("v"))

@@ -253,6 +253,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 .problem(termContext.admission().info().id())
                 .stream()
                 .toList());
+        parts.reporting(stages::problems);
         parts.onTick(this::tickRanges).reporting(backlog::problems);
         parts.onTick(committer.outputs()::tick);
         parts.onTick(inputs::watchEnds);

@@ -40,7 +40,8 @@ final class EarlierWriters {
         JobSchema own = new JobSchema(asImported(importing, stages), abandoned, true)
                 .withPrints(importing.prints())
                 .withCanonicalKeys(importing.canonicalKeys())
-                .withKeyPrints(importing.keyPrints());
+                .withKeyPrints(importing.keyPrints())
+                .withKeyFieldChecks(importing.keyFieldChecks());
         Set<Place> kept = new HashSet<>();
         for (StageLayout stage : stages) {
             requireSameSides(own, exported, stage.stage().name());
@@ -154,7 +155,8 @@ final class EarlierWriters {
             laidOut.add(new JobSchema(stages, writer.abandoned(), writer.namesLostFields())
                     .withPrints(own.prints())
                     .withCanonicalKeys(own.canonicalKeys())
-                    .withKeyPrints(own.keyPrints()));
+                    .withKeyPrints(own.keyPrints())
+                    .withKeyFieldChecks(own.keyFieldChecks()));
         }
         return laidOut.stream().distinct().toList();
     }

@@ -17,6 +17,7 @@ import dev.tidewater.engine.port.ServiceReply;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.cell.Page;
 import dev.tidewater.engine.storage.cell.PageQuery;
+import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CacheBudget;
@@ -25,6 +26,7 @@ import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.UnreadKeyFields;
 import dev.tidewater.engine.worker.join.Joins;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -177,6 +179,7 @@ class ParkedCallTest {
                 () -> 0,
                 new Joins(job, layout, new ProgressClock(() -> 0, () -> 0), () -> 0),
                 _ -> 1 << 20,
+                new UnreadKeyFields(job.stages().getFirst(), Trust.USUAL),
                 new StateAccess.Shared(),
                 coroutines);
     }

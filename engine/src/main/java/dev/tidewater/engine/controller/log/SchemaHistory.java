@@ -7,6 +7,7 @@ import dev.tidewater.engine.storage.schema.CodecHistory;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.EarlierRelease;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import dev.tidewater.engine.storage.schema.KeyFieldChecks;
 import dev.tidewater.engine.storage.schema.Lineage;
 import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.wire.Field;
@@ -124,7 +125,8 @@ public record SchemaHistory(
 
     /** Empty if it is the usual. */
     public Optional<Trust> trustIn(Code code) {
-        return Optional.of(new Trust(mayLackNotesFor(code), vouchedFor(code)))
+        return Optional.of(new Trust(
+                        mayLackNotesFor(code), vouchedFor(code), KeyFieldChecks.keptBy(code.schema(), writers)))
                 .filter(trust -> !trust.equals(Trust.USUAL));
     }
 

@@ -12,6 +12,7 @@ public enum InputProblem implements ProblemCode {
     INPUT_TRIMMED,
     INPUT_TRUNCATED,
     INPUT_UNAVAILABLE,
+    KEY_FIELD_UNREAD,
     LARGE_RECORD_WAITING,
     SCHEMA_PENDING,
     UNKNOWN_SCHEMA,

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
  * @param prints those of its hand-written codecs. Earlier releases took none
  * @param canonicalKeys see {@link CanonicalKeys}
  * @param keyPrints those of its stored keys. Earlier releases took none
+ * @param keyFieldChecks see {@link KeyFieldChecks}
  */
 public record JobSchema(
         @Field(1) List<StageSchema> stages,
@@ -39,7 +40,8 @@ public record JobSchema(
         @Field(60) List<String> sameFields,
         @Field(108) List<CodecPrint> prints,
         @Field(1095) List<String> canonicalKeys,
-        @Field(1320) List<KeyPrint> keyPrints) {
+        @Field(1320) List<KeyPrint> keyPrints,
+        @Field(1321) List<String> keyFieldChecks) {
     private static final Pattern SOURCE = Pattern.compile("reads (\\S+) partitioned by (\\w+)");
     private static final String WITH_TIMERS = " and with onTimer(...)";
     private static final String WITHOUT_TIMERS = " and without onTimer(...)";
@@ -307,20 +309,32 @@ public record JobSchema(
     private record Both<T>(T now, T then) {}
 
     public JobSchema(List<StageSchema> stages, List<String> abandoned, boolean namesLostFields) {
-        this(stages, abandoned, namesLostFields, List.of(), List.of(), List.of(), List.of());
+        this(stages, abandoned, namesLostFields, List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     public JobSchema withPrints(List<CodecPrint> taken) {
         return new JobSchema(
-                stages, abandoned, namesLostFields, sameFields, List.copyOf(taken), canonicalKeys, keyPrints);
+                stages,
+                abandoned,
+                namesLostFields,
+                sameFields,
+                List.copyOf(taken),
+                canonicalKeys,
+                keyPrints,
+                keyFieldChecks);
     }
 
     public JobSchema withCanonicalKeys(List<String> places) {
-        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, places, keyPrints);
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, places, keyPrints, keyFieldChecks);
     }
 
     public JobSchema withKeyPrints(List<KeyPrint> taken) {
-        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, canonicalKeys, taken);
+        return new JobSchema(
+                stages, abandoned, namesLostFields, sameFields, prints, canonicalKeys, taken, keyFieldChecks);
+    }
+
+    public JobSchema withKeyFieldChecks(List<String> checked) {
+        return new JobSchema(stages, abandoned, namesLostFields, sameFields, prints, canonicalKeys, keyPrints, checked);
     }
 
     public JobSchema withSameFields(List<String> names) {
@@ -331,7 +345,8 @@ public record JobSchema(
                 names.stream().distinct().sorted().toList(),
                 prints,
                 canonicalKeys,
-                keyPrints);
+                keyPrints,
+                keyFieldChecks);
     }
 
     public static JobSchema of(Job job, List<String> abandoned) {
@@ -340,7 +355,8 @@ public record JobSchema(
                         abandoned.stream().sorted().toList(),
                         true)
                 .withCanonicalKeys(CanonicalKeys.in(job))
-                .withKeyPrints(KeyPrint.allIn(CodecPrint.codecsIn(job)));
+                .withKeyPrints(KeyPrint.allIn(CodecPrint.codecsIn(job)))
+                .withKeyFieldChecks(KeyFieldChecks.in(job));
     }
 
     public List<String> stageNames() {
@@ -359,7 +375,8 @@ public record JobSchema(
                 sameFields,
                 prints,
                 canonicalKeys,
-                keyPrints);
+                keyPrints,
+                keyFieldChecks);
     }
 
     /**
@@ -394,7 +411,8 @@ public record JobSchema(
                 CanonicalKeys.carriedOver(this, heir),
                 keyPrints.stream()
                         .filter(print -> heir.stageNamed(print.place().stage()).isPresent())
-                        .toList());
+                        .toList(),
+                KeyFieldChecks.carriedOver(this, heir));
     }
 
     Optional<StageSchema> stageNamed(String name) {

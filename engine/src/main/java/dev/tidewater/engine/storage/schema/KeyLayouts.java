@@ -94,7 +94,8 @@ public record KeyLayouts(Map<String, KeyLayout> recorded, boolean choosesForOthe
                 writer.sameFields(),
                 writer.prints(),
                 writer.canonicalKeys(),
-                writer.keyPrints());
+                writer.keyPrints(),
+                writer.keyFieldChecks());
     }
 
     /** The names of some stages that are to be dropped, and of the fronts that they may have. */

@@ -133,6 +133,7 @@ public final class JobCall<K, V>
     private final Pins pins;
     private final TimerChanges timers;
     private final Emissions emissions;
+    private final UnreadKeyFields unreadKeyFields;
     private final JoinCall<K, V> joinCall;
     private final CallLookups lookups;
     private final CallTimes times = new Times();
@@ -163,6 +164,10 @@ public final class JobCall<K, V>
     private boolean isInLateFunction;
 
     private @Nullable KeyHandle key;
+
+    /** The event's, as the job's function was given it. */
+    private @Nullable K inputsKey;
+
     private @Nullable Records records;
     private int index;
     private @Nullable Timer timer;
@@ -182,6 +187,7 @@ public final class JobCall<K, V>
             TimeOfDay clock,
             Joins joins,
             IntUnaryOperator maxRecordBytes,
+            UnreadKeyFields unreadKeyFields,
             CallState.Factory states,
             Function<Runnable, Coroutine> coroutines) {
         int number = job.stages().indexOf(stage);
@@ -190,6 +196,7 @@ public final class JobCall<K, V>
                     + " had no timers when the job began, and cannot gain them; start a new job from a savepoint");
         }
         this.stage = stage;
+        this.unreadKeyFields = unreadKeyFields;
         this.parking = new Parking(coroutines);
         this.lookups = new CallLookups(stage, () -> parking.await(new Outcome.AwaitsItsTime()));
         this.marker = new SourceMarker(
@@ -461,6 +468,7 @@ public final class JobCall<K, V>
             emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MAX_EVENT_BYTES);
         }
         limitEmissions();
+        requireWholeKey(output, key);
     }
 
     @Override
@@ -468,6 +476,21 @@ public final class JobCall<K, V>
         parking.requireItsThread();
         emissions.addWhole(output, WholeRecords.encode(output, record, timestampMillis, layout.keySpelling()));
         limitEmissions();
+        requireWholeKey(output, record.key());
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An equal key that the job has made is its own choice.
+    private void requireWholeKey(Output<?, ?> output, @Nullable Object emittedKey) {
+        if (inputsKey != null && unreadKeyFields.concern(output, emittedKey == inputsKey)) {
+            unreadKeyFields
+                    .objectionTo(emissions.records().getLast(), Objects.requireNonNull(records), index)
+                    .ifPresent(this::refuse);
+        }
+    }
+
+    private void refuse(RuntimeException why) {
+        refusal = why;
+        throw why;
     }
 
     public MetricChanges metrics() {
@@ -640,6 +663,7 @@ public final class JobCall<K, V>
         emissions.clear();
         metrics.clear();
         replies.rewind();
+        inputsKey = null;
         refusal = null;
         sourceMark = Optional.empty();
         hasGivenUp = false;
@@ -698,8 +722,7 @@ public final class JobCall<K, V>
         K decodedKey = decodeKey(batch, index);
         V value = stage.isInternal() ? unwrap(batch, index) : decodeValue(batch, index);
         if (KeyCheck.fails(stage, decodedKey, Objects.requireNonNull(key).bytes(), layout.keySpelling())) {
-            refusal = KeyCheck.refusal(stage);
-            throw refusal;
+            refuse(KeyCheck.refusal(stage));
         }
         if (isTooLate()) {
             isInLateFunction = true;
@@ -803,9 +826,11 @@ public final class JobCall<K, V>
         if (length < 0) {
             return null;
         }
-        return stage.isInternal()
-                ? stage.keyCodec().decode(records.data(), records.keyStarts()[index], length)
-                : stage.keyCodec().decodeInput(records.data(), records.keyStarts()[index], length);
+        if (stage.isInternal()) {
+            return stage.keyCodec().decode(records.data(), records.keyStarts()[index], length);
+        }
+        inputsKey = stage.keyCodec().decodeInput(records.data(), records.keyStarts()[index], length);
+        return inputsKey;
     }
 
     @SuppressWarnings("NullAway") // Only a stage that has asked for them is given null values.

@@ -10,6 +10,7 @@ import dev.tidewater.engine.protocol.CallSite;
 import dev.tidewater.engine.protocol.HeldRecord;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Until;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.FutureRecord;
 import dev.tidewater.engine.storage.schema.Code;
@@ -58,6 +59,7 @@ public final class Stages {
 
     private final List<Pool> pools = new ArrayList<>();
     private final List<UndeclaredStates> undeclared = new ArrayList<>();
+    private final List<UnreadKeyFields> keyFields = new ArrayList<>();
     private final Job job;
     private final JobTopology layout;
     private final VersionLoads versionLoads;
@@ -98,12 +100,16 @@ public final class Stages {
         this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, loop::nanos);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
+            UnreadKeyFields unread = new UnreadKeyFields(stage, trust);
+            keyFields.add(unread);
             CallState.Factory states = memory.newCalls();
-            calls.add(new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, Coroutine::plain));
+            calls.add(
+                    new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, unread, states, Coroutine::plain));
             mendCalls.add(new MendCall<>(job, stage, layout.keySpelling(), maxRecordBytes, states));
             pools.add(new Pool(
                     new ArrayDeque<>(),
-                    () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, loop::coroutine)));
+                    () -> new JobCall<>(
+                            job, stage, layout, clock, joins, maxRecordBytes, unread, states, loop::coroutine)));
         }
     }
 
@@ -116,6 +122,10 @@ public final class Stages {
         call.placeBy(places);
         call.loadUntil(versionLoads);
         return call;
+    }
+
+    public List<Problem> problems() {
+        return keyFields.stream().flatMap(fields -> fields.problem().stream()).toList();
     }
 
     public InputOrder order() {

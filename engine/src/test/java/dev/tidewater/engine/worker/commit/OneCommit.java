@@ -13,6 +13,7 @@ import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.storage.cell.CellNames;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.cell.Page;
+import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.time.ProgressClock;
 import dev.tidewater.engine.time.Watermark;
 import dev.tidewater.engine.worker.cache.CacheBudget;
@@ -21,6 +22,7 @@ import dev.tidewater.engine.worker.cache.RangeCache;
 import dev.tidewater.engine.worker.cache.StateAccess;
 import dev.tidewater.engine.worker.call.JobCall;
 import dev.tidewater.engine.worker.call.Outcome;
+import dev.tidewater.engine.worker.call.UnreadKeyFields;
 import dev.tidewater.engine.worker.join.Joins;
 import java.util.List;
 import java.util.function.Consumer;
@@ -55,6 +57,7 @@ final class OneCommit {
                 () -> 0,
                 new Joins(job, layout, new ProgressClock(() -> 0, () -> 0), () -> 0),
                 output -> Math.min(topicLimit, draft.maxRecordBytes(output)),
+                new UnreadKeyFields(job.stages().getFirst(), Trust.USUAL),
                 new StateAccess.Shared(),
                 Coroutine::plain);
         changes = new ChangedCells(cache, draft);

@@ -1,0 +1,69 @@
+package dev.tidewater.engine.worker.call;
+
+import dev.tidewater.api.Output;
+import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.schema.KeyFieldChecks;
+import dev.tidewater.engine.storage.schema.Trust;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Keeps one stage from passing an input's key on without a field that its sender wrote, which could make one key of two. A stage
+ * that has always done that goes on, and reports the field. See {@link KeyFieldChecks}.
+ */
+public final class UnreadKeyFields {
+    private static final int MAX_NAME_CHARS = 100;
+
+    private final Stage<?, ?> stage;
+    private final boolean isPossible;
+    private final boolean waits;
+    private Optional<Problem> problem = Optional.empty();
+
+    public UnreadKeyFields(Stage<?, ?> stage, Trust trust) {
+        this.stage = stage;
+        this.isPossible = KeyFieldChecks.arePossibleIn(stage);
+        this.waits = trust.keyFieldChecks().contains(stage.name());
+    }
+
+    /**
+     * Whether a record could be taken for another sender's. A job that makes a key of its own has chosen what that leaves out.
+     *
+     * @param isInputsKey whether it has the very key that the job's function was given
+     */
+    boolean concern(Output<?, ?> output, boolean isInputsKey) {
+        return isPossible
+                && problem.isEmpty()
+                && (stage.isFront() || (isInputsKey && (output.isInternal() || output.upserts())));
+    }
+
+    /** Why the record must wait, if it must. */
+    Optional<RuntimeException> objectionTo(Emitted emitted, Records records, int index) {
+        int start = records.keyStarts()[index];
+        int length = records.keyLengths()[index];
+        if (emitted instanceof Emitted.Encoded sent
+                && Arrays.equals(sent.key(), 0, sent.key().length, records.data(), start, start + length)) {
+            return Optional.empty();
+        }
+        Optional<String> field = stage.keyCodec().unreadFieldIn(records.data(), start, length);
+        if (waits) {
+            return field.map(name -> new IllegalStateException("its key has " + describe(name)));
+        }
+        problem = field.map(name -> InputProblem.KEY_FIELD_UNREAD.of(
+                stage.input(), "keys of " + stage.input() + " have " + describe(name)));
+        return Optional.empty();
+    }
+
+    Optional<Problem> problem() {
+        return problem;
+    }
+
+    private String describe(String field) {
+        return ("the field '%s', which the job's type lacks, so keys that differ only in it %s taken for one."
+                        + " If that is right, upgrade to code that names it in @JsonIgnoreProperties, or for Avro gives its sender's schema to fingerprinted(...)."
+                        + " If not, declare it in the key's type, and start a new job, since stored keys cannot gain a field")
+                .formatted(field.substring(0, Math.min(field.length(), MAX_NAME_CHARS)), waits ? "would be" : "are");
+    }
+}
