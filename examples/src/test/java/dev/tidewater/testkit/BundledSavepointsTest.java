@@ -44,10 +44,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BundledSavepointsTest {
     private static final String FIRST_RELEASE = "938f2d33";
     private static final List<String> RELEASES =
-            List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0", "9d552cb60", "0.3.0");
+            List.of(FIRST_RELEASE, "6bfbb9f", "f82a90be", "0.2.0", "9d552cb60", "47b3386f1");
     private static final List<String> WITHOUT_FIELDS = List.of(FIRST_RELEASE, "6bfbb9f");
     private static final Map<String, String> ADDED_IN =
-            Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0", "metering-accounts", "0.3.0");
+            Map.of("balances", "6bfbb9f", "billing", "0.2.0", "orders", "0.2.0", "metering-accounts", "47b3386f1");
     private static final List<String> UPSERTS = List.of("usage", "accounts");
     private static final int PARTITIONS = 2;
 

@@ -80,8 +80,8 @@ class EarlierBuildsIT {
     }
 
     @Test
-    void soIsOneOfRelease03AtFeatureLevel3() throws Exception {
-        unpack("0.3.0/running-metering.zip", directory);
+    void soIsOneOf47b3386f1AtFeatureLevel3() throws Exception {
+        unpack("47b3386f1/running-metering.zip", directory);
         try (TestCluster cluster = new TestCluster(directory)) {
             new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory).succeeds();
 
@@ -94,8 +94,8 @@ class EarlierBuildsIT {
     @CsvSource({
         "9d552cb60, 2, billing, billing-usage, billing-invoices billing-revenue billing-unbilled",
         "9d552cb60, 2, orders, shop.public.customers shop.public.orders, named-orders",
-        "0.3.0, 3, billing, billing-usage, billing-invoices billing-revenue billing-unbilled",
-        "0.3.0, 3, orders, shop.public.customers shop.public.orders, named-orders"
+        "47b3386f1, 3, billing, billing-usage, billing-invoices billing-revenue billing-unbilled",
+        "47b3386f1, 3, orders, shop.public.customers shop.public.orders, named-orders"
     })
     void soAreJobsWithJoins(String release, int level, String job, String inputs, String outputs) throws Exception {
         unpack(release + "/stopped-" + job + ".zip", directory);

@@ -20,7 +20,7 @@ import dev.tidewater.api.flow.Windows;
 import java.util.function.Function;
 
 /**
- * As {@link EveryKindOfState}, and on its events, for the state that came with release 0.3.0. Old savepoints hold what it did, so what it
+ * As {@link EveryKindOfState}, and on its events, for the state that came after commit 47b3386f1. Old savepoints hold what it did, so what it
  * does must not change.
  */
 public final class LaterOperators implements JobProvider {

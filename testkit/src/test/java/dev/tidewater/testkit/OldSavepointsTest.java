@@ -48,7 +48,7 @@ class OldSavepointsTest {
     private static final List<String> JOINS = List.of("near", "as-of");
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60", "47b3386f1"})
     void aRestoredJobAnswersAsTheReleaseThatSavedItWentOnTo(String release) throws IOException, URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
@@ -59,7 +59,7 @@ class OldSavepointsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60", "0.3.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "9d552cb60", "47b3386f1"})
     void savedTimersFireAndSavedStateExpiresInProcessingTime(String release) throws URISyntaxException {
         Path directory =
                 Path.of(getClass().getResource("/savepoints/" + release).toURI());
@@ -77,7 +77,7 @@ class OldSavepointsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = "0.3.0")
+    @ValueSource(strings = "b45f594d4")
     void theOperatorsThatCameLaterGoOnFromTheirSavedState(String release) throws IOException, URISyntaxException {
         Path directory = Path.of(getClass()
                 .getResource("/savepoints/" + release + "-later-operators")

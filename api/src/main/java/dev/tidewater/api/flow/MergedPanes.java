@@ -3,6 +3,7 @@ package dev.tidewater.api.flow;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.spi.PaneSpans;
+import dev.tidewater.api.spi.StoredFormats;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
@@ -62,7 +63,8 @@ final class MergedPanes<A> {
     A result() {
         long from = (first + (1 << LOWEST_LEVEL) - 1) >> LOWEST_LEVEL << LOWEST_LEVEL;
         long until = end >> LOWEST_LEVEL << LOWEST_LEVEL;
-        if (from >= until || !PaneSpans.canBeginAt(first) || !PaneSpans.canBeginAt(end)) {
+        boolean hasSpans = from < until && PaneSpans.canBeginAt(first) && PaneSpans.canBeginAt(end);
+        if (!hasSpans || !StoredFormats.keepsPaneSpans(context)) {
             return ofPanes(first, end);
         }
         A result = ofPanes(first, from);

@@ -114,6 +114,11 @@ public abstract class ForwardingContext implements Context, SourceMark.Carrier, 
     }
 
     @Override
+    public boolean keepsPaneSpans() {
+        return StoredFormats.keepsPaneSpans(plain);
+    }
+
+    @Override
     public long bytesSoFar() {
         return plain.bytesSoFar();
     }

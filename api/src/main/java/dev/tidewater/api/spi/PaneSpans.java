@@ -6,8 +6,8 @@ import dev.tidewater.api.StateSpec;
 import java.util.regex.Pattern;
 
 /**
- * Where a sliding window keeps merged spans of its panes: among those panes, under keys that are later than any time. So an older build
- * never reads one, and erases them with the panes. A job has no need of this class.
+ * Where a sliding window keeps merged spans of its panes: among those panes, under keys that are later than any time. So they
+ * are erased with the panes. A job has no need of this class.
  */
 public final class PaneSpans {
     private static final long MIDDLE = 3L << 61;

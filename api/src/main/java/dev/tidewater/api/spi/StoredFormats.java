@@ -17,6 +17,15 @@ public interface StoredFormats {
         return false;
     }
 
+    /** Whether a sliding window may store {@link PaneSpans}. */
+    default boolean keepsPaneSpans() {
+        return false;
+    }
+
+    static boolean keepsPaneSpans(Context context) {
+        return context instanceof StoredFormats formats && formats.keepsPaneSpans();
+    }
+
     static boolean holdsEveryCorrection(Context context) {
         return context instanceof StoredFormats formats && formats.holdsEveryCorrection();
     }

@@ -87,6 +87,9 @@ public enum Feature {
     /** A window's cell says whether the timer of its next early result is set. An older build would misread its revision. */
     NOTED_EARLY_TIMERS(2),
 
+    /** A long sliding window stores merged spans among its panes. An older build would never delete those, and would export them as panes. */
+    PANE_SPANS(4),
+
     /** A skipped timer of an operator is replaced by one that gives up a single record or result. An older build would ignore it. */
     EXACT_SKIPS(2),
 

@@ -237,6 +237,11 @@ public final class JobCall<K, V>
         return features.has(Feature.LATE_TURNS);
     }
 
+    @Override
+    public boolean keepsPaneSpans() {
+        return features.has(Feature.PANE_SPANS);
+    }
+
     void placeBy(SourcePlace.Finder ofRange) {
         places = ofRange;
     }
