@@ -320,8 +320,11 @@
 - [CM4. A rescale while an output had too few replicas got the old owners fenced](bugs/bug-CM4-too-few-replicas-fence-workers.md)
 - [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
+- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
+- [CT2b. `joinAsOf` loses rows and revives deleted ones if their keys have two spellings](bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md)
 - [CT3. Deleting a savepoint deleted the notes of its `copy-unread`](bugs/bug-CT3-deletion-takes-the-note-of-a-copy.md)
+- [CT3b. A topic that is joined with itself keeps no order between spellings](bugs/bug-CT3b-a-topic-joined-with-itself-keeps-no-order.md)
 - [CT4. A damaged copy of the control log, or a lost note of a stop, was never mended](bugs/bug-CT4-damaged-copy-and-lost-stop.md)
 - [CT5. The limit on waiting moves also refused `drain`](bugs/bug-CT5-queue-of-moves-refuses-a-drain.md)
 - [CT6. One offline partition of the journal kept a worker from joining](bugs/bug-CT6-offline-journal-keeps-workers-out.md)
@@ -575,6 +578,8 @@
 - [O3. A sound leader was deposed when Kafka turned slow](bugs/bug-O3-deposed-when-kafka-turns-slow.md)
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
+- [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
+- [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
@@ -638,6 +643,7 @@
 - [RC1. A slow follower and a small limit on batches together make a job fall behind](bugs/bug-RC1-checks-that-ask-too-much.md)
 - [RC2. A comma in a broker's path scattered its data](bugs/bug-RC2-comma-in-a-brokers-path.md)
 - [RC3. A backlog of large records in one partition took over three minutes](bugs/bug-RC3-slow-backlog-of-large-records.md)
+- [RD2. A change that Kafka held up hides later changes of another spelling](bugs/bug-RD2-a-held-change-hides-later-ones.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
 - [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)

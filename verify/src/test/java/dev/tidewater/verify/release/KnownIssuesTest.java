@@ -14,7 +14,10 @@ import org.junit.jupiter.api.Test;
 /** Holds the README's known issues to the journal and to the tests that are expected to fail. */
 class KnownIssuesTest {
     private static final Path HOME = Path.of(System.getProperty("tidewater.home", ".."));
-    private static final Pattern LISTED = Pattern.compile("^- \\[(\\w+)]", Pattern.MULTILINE);
+    /** A line begins with a link to each bug that it covers, with commas between them. */
+    private static final Pattern LISTED =
+            Pattern.compile("(?:^- |\\G, )\\[(\\w+)]\\(journal/bugs/bug-\\1-[^)]+\\)", Pattern.MULTILINE);
+
     private static final Pattern OPEN = Pattern.compile("\\A# (\\w+)\\. .*\\R\\R\\*\\*Open");
     private static final Pattern EXPECTED = Pattern.compile("KnownBug\\.\\w+Failure\\(\\s*\"([A-Z]+\\d+\\w*)\"");
 

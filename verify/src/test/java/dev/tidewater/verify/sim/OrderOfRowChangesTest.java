@@ -1,0 +1,376 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.StagedCounts.INPUT;
+import static dev.tidewater.verify.sim.StagedResults.RESULTS;
+import static dev.tidewater.verify.sim.StagedResults.ROWS;
+import static dev.tidewater.verify.sim.StagedResults.TEXT;
+import static dev.tidewater.verify.sim.StagedResults.number;
+import static dev.tidewater.verify.sim.StagedResults.word;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.jobs.Spellings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A row's changes reach a join from several partitions, or under several spellings of its key, and must count in the order in which Kafka got them.
+ * A result is the row that its event saw, or "none".
+ */
+class OrderOfRowChangesTest {
+    private static final List<String> LOWER = StagedResults.keys(20);
+    private static final List<String> UPPER =
+            LOWER.stream().map(key -> key.toUpperCase(Locale.ROOT)).toList();
+
+    @Nested
+    class ARowThatIsDeletedAndWrittenInOneMillisecond extends Rows {
+        ARowThatIsDeletedAndWrittenInOneMillisecond() {
+            super(joining(Spellings.ANY_CASE), 1);
+        }
+
+        @Test
+        void isFound() {
+            assertThat(rowsAfterRewriting(LOWER, LOWER)).containsOnly("second");
+        }
+
+        /** Each spelling is the newer for half of the rows, so that no order of spellings can be right. */
+        @Test
+        void isFoundIfItsSpellingChanges() {
+            List<String> rows = rowsAfterRewriting(halves(LOWER, UPPER), halves(UPPER, LOWER));
+
+            KnownBug.expectFailure("CT1b", "\"none\"", () -> assertThat(rows).containsOnly("second"));
+        }
+
+        private List<String> rowsAfterRewriting(List<String> before, List<String> after) {
+            startJoining();
+            writeEach(ROWS, before, "first");
+            before.forEach(key -> write(ROWS, key, null));
+            writeEach(ROWS, after, "second");
+            return lookUpEachRow();
+        }
+    }
+
+    /** A value is its time and its name. */
+    @Nested
+    class AJoinAsOfATimeField extends Rows {
+        AJoinAsOfATimeField() {
+            super(joiningAsOf(), 4);
+        }
+
+        @Test
+        void keepsARowDeletedInABacklog() {
+            assertThat(rowsAfterABacklog(() -> delete(LOWER))).containsOnly("none");
+        }
+
+        @Test
+        void keepsItDeletedIfTheTombstoneHasAnotherSpelling() {
+            List<String> rows = rowsAfterABacklog(() -> delete(UPPER));
+
+            KnownBug.expectFailure("CT2b", "\"first\"", () -> assertThat(rows).containsOnly("none"));
+        }
+
+        @Test
+        void findsARowThatWasWrittenAgainInABacklog() {
+            assertThat(rowsAfterABacklog(() -> writeAgainAs(LOWER))).containsOnly("second");
+        }
+
+        @Test
+        void findsItUnderAnotherSpelling() {
+            List<String> rows = rowsAfterABacklog(() -> writeAgainAs(UPPER));
+
+            KnownBug.expectFailure("CT2b", "\"none\"", () -> assertThat(rows).containsOnly("second"));
+        }
+
+        private void delete(List<String> spelling) {
+            writeEach(ROWS, spelling, null);
+        }
+
+        private void writeAgainAs(List<String> spelling) {
+            delete(spelling);
+            delete(LOWER);
+            writeEach(ROWS, spelling, nowMillis() + " second");
+        }
+
+        private List<String> rowsAfterABacklog(Runnable changes) {
+            startOneWorker();
+            moveTime();
+            whileTheWorkersAreAway(() -> {
+                writeEach(ROWS, LOWER, nowMillis() + " first");
+                changes.run();
+            });
+            moveTime();
+            writeEach(INPUT, LOWER, nowMillis() + " use");
+            moveTime();
+            pass(10);
+            return healthyResults(LOWER.size());
+        }
+
+        private void moveTime() {
+            List<String> others = LOWER.stream().map(key -> "other " + key).toList();
+            writeEach(ROWS, others, nowMillis() + " other");
+            writeEach(INPUT, others, nowMillis() + " other");
+        }
+    }
+
+    /** A result is the number of a use, and that of the plan which it saw. */
+    @Nested
+    class ATopicThatIsJoinedWithItself extends Rows {
+        ATopicThatIsJoinedWithItself() {
+            super(joiningOneTopic(), 4);
+        }
+
+        @Test
+        void givesEachUseOfABacklogThePlanBeforeIt() {
+            assertThat(usesWithAnotherPlan(LOWER)).isEmpty();
+        }
+
+        @Test
+        void alsoIfUsesAndPlansAreSpeltDifferently() {
+            List<String> wrong = usesWithAnotherPlan(UPPER);
+
+            KnownBug.expectFailure(
+                    "CT3b",
+                    "another plan",
+                    () -> assertThat(wrong).as("uses with another plan").isEmpty());
+        }
+
+        private List<String> usesWithAnotherPlan(List<String> spellingOfUses) {
+            startOneWorker();
+            planAndUse(0, spellingOfUses);
+            whileTheWorkersAreAway(() -> IntStream.range(1, 5).forEach(round -> planAndUse(round, spellingOfUses)));
+            return healthyResults(5 * LOWER.size()).stream()
+                    .filter(result -> !word(result, 0).equals(word(result, 1)))
+                    .toList();
+        }
+
+        private void planAndUse(int round, List<String> spellingOfUses) {
+            writeEach(INPUT, LOWER, "plan " + round);
+            writeEach(INPUT, spellingOfUses, "use " + round);
+        }
+    }
+
+    /** The topic is keyed by contract, and each change names the customer whose row it is. */
+    @Nested
+    class ATableBehindAKeyBy extends Rows {
+        ATableBehindAKeyBy() {
+            super(joiningARekeyedTable(), 4);
+        }
+
+        @Test
+        void endsOnEachRowsLastChange() {
+            startJoining();
+            changeEachRowThreeTimes();
+
+            assertThat(lookUpEachRow()).containsOnly("third");
+        }
+
+        @Test
+        void alsoAfterABacklog() {
+            startJoining();
+            whileTheWorkersAreAway(this::changeEachRowThreeTimes);
+
+            expectStaleRows();
+        }
+
+        @Test
+        void alsoAfterItsFirstLoad() {
+            changeEachRowThreeTimes();
+            startJoining();
+
+            expectStaleRows();
+        }
+
+        private void expectStaleRows() {
+            List<String> rows = lookUpEachRow();
+            assertThat(rows).doesNotContain("none");
+            KnownBug.expectFailure(
+                    "OD1b",
+                    "the last rows",
+                    () -> assertThat(rows).as("the last rows").containsOnly("third"));
+        }
+
+        private void changeEachRowThreeTimes() {
+            for (String version : List.of("first", "second", "third")) {
+                LOWER.forEach(customer -> write(ROWS, version + " contract of " + customer, customer + " " + version));
+                pass(3);
+            }
+        }
+    }
+
+    /** The table goes from one partition to two, and one of its writers does not know that yet. */
+    @Nested
+    class AGrownTableWithAWriterThatIsBehind extends Rows {
+        AGrownTableWithAWriterThatIsBehind() {
+            super(joining(TEXT), 1);
+        }
+
+        @Test
+        void endsOnEachRowsLastChange() {
+            startAndGrow();
+            changeByEachWriter();
+
+            assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        @Test
+        void alsoAfterABacklog() {
+            startAndGrow();
+            whileTheWorkersAreAway(this::changeByEachWriter);
+
+            List<String> rows = lookUpEachRow();
+            KnownBug.expectFailure("OD2", "\"replaced\"", () -> assertThat(rows).containsOnly("last"));
+        }
+
+        private void startAndGrow() {
+            startJoining();
+            writeEach(ROWS, LOWER, "first");
+            order(new Remedy.FollowInput(ROWS, List.of(2)));
+            cluster.kafka().grow(ROWS, 2);
+            pass(30);
+        }
+
+        private void changeByEachWriter() {
+            writeEach(ROWS, LOWER, "replaced");
+            LOWER.forEach(key -> write(only(ROWS), key, "last", nowMillis()));
+            pass(3);
+        }
+    }
+
+    @Nested
+    class ABacklogWithAChangeThatKafkaHeldUp extends Rows {
+        ABacklogWithAChangeThatKafkaHeldUp() {
+            super(joining(Spellings.ANY_CASE), 4);
+        }
+
+        @Test
+        void givesAnEventTheLastChangeBeforeIt() {
+            assertThat(rowsAroundAHeldChange(LOWER)).containsOnly("third");
+        }
+
+        @Test
+        void alsoIfTheHeldChangeHasAnotherSpelling() {
+            List<String> rows = rowsAroundAHeldChange(UPPER);
+
+            KnownBug.expectFailure("RD2", "\"first\"", () -> assertThat(rows).containsOnly("third"));
+        }
+
+        /** The second change is stamped before the third, and Kafka shows it only after the events. */
+        private List<String> rowsAroundAHeldChange(List<String> itsSpelling) {
+            startJoining();
+            writeEach(ROWS, LOWER, "first");
+            whileTheWorkersAreAway(() -> {
+                long sentMillis = nowMillis();
+                pass(1);
+                writeEach(ROWS, LOWER, "third");
+                writeEach(INPUT, LOWER, "use");
+                itsSpelling.forEach(key -> write(partitionOf(ROWS, key), key, "second", sentMillis));
+                pass(3);
+                writeEach(ROWS, LOWER, "fourth");
+            });
+            return healthyResults(LOWER.size());
+        }
+    }
+
+    private abstract static class Rows extends StagedResults {
+        Rows(Job job, int partitions) {
+            super(job);
+            cluster.kafka().grow(INPUT, partitions);
+            cluster.kafka().grow(ROWS, partitions);
+        }
+
+        /** A job's first event ends the load of its table. */
+        void startJoining() {
+            startOneWorker();
+            writeEach(INPUT, LOWER, "other");
+        }
+
+        /** Whatever is sent next is clearly later. */
+        void writeEach(String topic, List<String> keys, @Nullable String value) {
+            keys.forEach(key -> write(topic, key, value));
+            pass(3);
+        }
+
+        List<String> lookUpEachRow() {
+            writeEach(INPUT, LOWER, "use");
+            pass(10);
+            return healthyResults(LOWER.size());
+        }
+    }
+
+    private static List<String> halves(List<String> first, List<String> second) {
+        return Stream.concat(first.stream().limit(10), second.stream().skip(10)).toList();
+    }
+
+    private static Job joining(Codec<String> keys) {
+        Pipeline pipeline = new Pipeline();
+        return joinUses(pipeline, keys, pipeline.table(Job.reading(ROWS, keys, TEXT)));
+    }
+
+    private static Job joiningARekeyedTable() {
+        Pipeline pipeline = new Pipeline();
+        return joinUses(
+                pipeline,
+                TEXT,
+                pipeline.from(Job.reading(ROWS, TEXT, TEXT))
+                        .keyBy(change -> word(change, 0), TEXT, TEXT)
+                        .asTable());
+    }
+
+    private static Job joinUses(Pipeline pipeline, Codec<String> keys, Table<String, String> rows) {
+        pipeline.from(Job.reading(INPUT, keys, TEXT))
+                .byKey()
+                .join("joined", rows, OrderOfRowChangesTest::seenBy)
+                .filter(seen -> !seen.isEmpty())
+                .to(RESULTS, _ -> "key");
+        return pipeline.job();
+    }
+
+    private static Job joiningAsOf() {
+        EventTime<String> byField = EventTime.<String>of(value -> number(value, 0), Duration.ofSeconds(1))
+                .lateTo("late");
+        Pipeline pipeline = new Pipeline();
+        pipeline.from(Job.reading(INPUT, Spellings.ANY_CASE, TEXT).eventTime(byField))
+                .byKey()
+                .joinAsOf(
+                        "joined",
+                        pipeline.table(
+                                Job.reading(ROWS, Spellings.ANY_CASE, TEXT).eventTime(byField.lateTo("late-rows"))),
+                        OrderOfRowChangesTest::seenBy)
+                .filter(seen -> !seen.isEmpty())
+                .to(RESULTS, _ -> "key");
+        return pipeline.job();
+    }
+
+    /** The last word of the row, or nothing for an event that only keeps the job going. */
+    private static String seenBy(String event, Optional<String> row) {
+        return event.endsWith("use")
+                ? row.map(value -> value.substring(value.lastIndexOf(' ') + 1)).orElse("none")
+                : "";
+    }
+
+    private static Job joiningOneTopic() {
+        Pipeline pipeline = new Pipeline();
+        var all = pipeline.from(Job.reading(INPUT, Spellings.ANY_CASE, TEXT));
+        all.filter(value -> value.startsWith("use"))
+                .byKey()
+                .join(
+                        "joined",
+                        all.filter(value -> value.startsWith("plan")).byKey().asTable(),
+                        (use, plan) -> word(use, 1) + " " + word(plan.orElse("plan none"), 1))
+                .to(RESULTS, _ -> "key");
+        return pipeline.job();
+    }
+}
