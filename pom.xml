@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tidewater</groupId>
   <artifactId>tidewater</artifactId>
-  <version>0.3.0</version>
+  <version>0.3.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Tidewater</name>
   <description>A stateful stream processor that rescales live, by lazy post-copy.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-adapters</artifactId>
   <description>The engine's ports on real things: Kafka, sockets, disks and snapshot stores.</description>

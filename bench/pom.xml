@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-bench</artifactId>
   <description>Load, oracle and scenarios. Sees the system only as a client does.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-codecs</artifactId>
   <description>Codecs for JSON, Protobuf, Avro, schema registries and Kafka's serdes. A job brings the library that it needs, in its own version.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-engine</artifactId>
   <description>Single-threaded state machines behind narrow ports: no threads, clocks or I/O.</description>

@@ -294,6 +294,8 @@
 - [CH4. A kept join answered with the rows of a dropped table](bugs/bug-CH4-replaced-table.md)
 - [CH5. Held events were late in a new window](bugs/bug-CH5-held-late.md)
 - [CH6. A stage that replaced another repeated its results if no kept stage followed](bugs/bug-CH6-explicit-start-reads-again.md)
+- [CI1. A quiet worker called a sound broker slow](bugs/bug-CI1-a-poll-makes-a-broker-slow.md)
+- [CI2. A controller that had stood still blamed the network](bugs/bug-CI2-a-paused-leader-blames-the-network.md)
 - [CK1. `--keep-savepoints` deleted newer savepoints after the clock went back](bugs/bug-CK1-expiry-goes-by-the-clock.md)
 - [CK2. A schedule undid a confirmed rescale after the clock was briefly ahead](bugs/bug-CK2-clock-ahead-undoes-a-rescale.md)
 - [CK3. A node did not dial Kafka again after its clock was set back](bugs/bug-CK3-no-dial-after-the-clock-goes-back.md)

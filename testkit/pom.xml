@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.0-SNAPSHOT</version>
   </parent>
   <artifactId>tidewater-testkit</artifactId>
   <description>Runs a job on the real engine inside a unit test, under a manual clock.</description>

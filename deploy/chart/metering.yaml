@@ -1,5 +1,5 @@
 # Example values: the metering job, with an evening peak.
-image: registry.example.com/tidewater:0.3.0
+image: registry.example.com/tidewater:0.2.0
 config:
   job: metering
   bootstrap: kafka.kafka.svc:9093

@@ -14,4 +14,4 @@ configMapGenerator:
 images:
   - name: tidewater
     newName: registry.example.com/tidewater
-    newTag: "0.3.0"
+    newTag: "0.2.0"

@@ -9,7 +9,7 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>17</maven.compiler.release>
     <maven.test.skip>true</maven.test.skip>
-    <tidewater.version>0.3.0</tidewater.version>
+    <tidewater.version>0.3.0-SNAPSHOT</tidewater.version>
   </properties>
 
   <repositories>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.0-SNAPSHOT</version>
     <relativePath>../../../pom.xml</relativePath>
   </parent>
   <artifactId>tidewater-peers-streams</artifactId>

@@ -103,19 +103,19 @@ public enum Feature {
     CANONICAL_KEYS(3),
 
     /** A new owner asks for the briefs of the keys that its input names. An older build would drop that request. */
-    BRIEFS_ON_DEMAND(3),
+    BRIEFS_ON_DEMAND(4),
 
     /** Workers answer scans of a state. An older build would not know the request. */
     SCANS(3),
 
     /** Workers make an operator's changes of one key. An older build would not know the request, and would leave audit records behind an erasure. */
-    MENDS(3),
+    MENDS(4),
 
     /** A job may be created with an end. An older build would read on past it. */
-    UNTIL(3),
+    UNTIL(4),
 
     /** Senders also combine records for windows with updates, and for running aggregates. An older build could not merge those. */
-    COMBINED_UPDATES(3),
+    COMBINED_UPDATES(4),
 
     /** A savepoint holds the skips of timers. An older build would take each for the skip of a record. */
     SAVED_TIMER_SKIPS(3),
@@ -133,7 +133,7 @@ public enum Feature {
     PACKED_ENDS(3),
 
     /** The partitions of a new, wide stage share a few of Kafka's. An older build would write and read each in its own. */
-    SHARED_LOGS(3),
+    SHARED_LOGS(4),
 
     /** In a large fleet, most heartbeats give way to pulses, which an older controller would drop. */
     PULSES(3),

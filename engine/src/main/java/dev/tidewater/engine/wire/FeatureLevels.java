@@ -4,11 +4,11 @@ import java.util.Optional;
 
 /**
  * The feature levels that one build of Tidewater can run a job at, both ends included. Level 0 is the formats of commit f82a90be,
- * level 1 those of d85756c7, level 2 those of 9d552cb60, and level 3 those of release 0.3.0. A build reads the data of lower levels too,
+ * level 1 those of d85756c7, level 2 those of 9d552cb60, and level 3 those of 47b3386f1. A build reads the data of lower levels too,
  * and raises such a job to its lowest before it processes.
  */
 public record FeatureLevels(@Field(1) int min, @Field(2) int max) {
-    public static final FeatureLevels OF_THIS_BUILD = new FeatureLevels(1, 3);
+    public static final FeatureLevels OF_THIS_BUILD = new FeatureLevels(1, 4);
 
     public boolean includes(int level) {
         return min <= level && level <= max;

@@ -54,7 +54,7 @@ class FeatureLevelsTest extends StagedJob {
         startAndServeEveryKey();
         world.timeline().runFor(90 * SECONDS);
 
-        assertThat(features().level()).isEqualTo(3);
+        assertThat(features().level()).isEqualTo(4);
         assertThat(features().waiting()).isEmpty();
         assertThat(controlFormats).containsOnly(CONTROL_FORMAT + 3);
         assertThat(commitFormats).containsOnly(JOURNAL_FORMAT + 3);
@@ -216,7 +216,7 @@ class FeatureLevelsTest extends StagedJob {
         assertThat(raise(Optional.of(0), true).text()).contains("never lowered");
         assertThat(raise(Optional.of(4), true).text()).contains("supports only feature levels 1 to 3");
         world.timeline().runFor(10 * SECONDS);
-        assertThat(features().level()).isEqualTo(3);
+        assertThat(features().level()).isEqualTo(4);
     }
 
     private void assertHeld(String why) {
