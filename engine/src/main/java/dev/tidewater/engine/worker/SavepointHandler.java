@@ -10,8 +10,6 @@ import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.Stop;
 import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.worker.broadcast.RangeTurns;
-import dev.tidewater.engine.worker.call.Stages;
 import dev.tidewater.engine.worker.commit.Committer;
 import dev.tidewater.engine.worker.task.Holding;
 import dev.tidewater.engine.worker.task.RangeTask;
@@ -141,19 +139,12 @@ final class SavepointHandler {
         boolean have = true;
         for (Request.Reach reach : request.ranges()) {
             RangeTask range = Objects.requireNonNull(ranges.get(reach.epoch()));
-            RangeTurns turns =
-                    range.whileOpen().map(open -> open.tables().turns()).orElse(null);
-            if (turns != null && turns.holdsRecords() && !isPaused(range) && hasStoppedSender(range)) {
-                turns.flush();
-                have = false;
-            }
+            have &= isPaused(range)
+                    || range.whileOpen()
+                            .filter(open -> open.turnOrder().flush())
+                            .isPresent();
         }
         return have;
-    }
-
-    private boolean hasStoppedSender(RangeTask range) {
-        Stages stages = taskContext.stages();
-        return stages.sendersTo(stages.of(range.range().partition()).stage()).anyMatch(isOfStoppedStage);
     }
 
     /** Whether the ranges have done, or found out, what the cut asks about their held records. */

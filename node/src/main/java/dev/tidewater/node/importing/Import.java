@@ -11,6 +11,7 @@ import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.port.Disk;
 import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.SstName;
 import dev.tidewater.engine.storage.checkpoint.StateNote;
@@ -381,10 +382,17 @@ public final class Import {
                         .toList());
     }
 
-    private static List<Checkpoint> filled(List<Checkpoint> parts, List<SstView> layers) {
+    private static List<Checkpoint> filled(List<Checkpoint> parts, PartitionWriter.Written written) {
         return parts.stream()
-                .map(part -> part.withLineage(within(part.range().slice(), layers), List.of()))
+                .map(part -> part.withLineage(within(part.range().slice(), written.layers()), List.of()))
+                .map(part -> written.holdsRecords() ? holdingRecords(part) : part)
                 .toList();
+    }
+
+    /** A range looks for records that wait for their turns only if its checkpoint says that it has some. */
+    private static Checkpoint holdingRecords(Checkpoint part) {
+        return part.withBroadcastPast(
+                Optional.of(part.broadcastPast().orElse(BroadcastPast.NONE).holdingRecords()));
     }
 
     private static List<SstView> within(Slice slice, List<SstView> layers) {

@@ -34,6 +34,14 @@ public final class PartitionWriter {
     /** A new owner reads a run from afar until it has copied all that it needs of it, so very large ones are cut. */
     private static final long RUN_BYTES = 256L << 20;
 
+    /**
+     * What one partition has been given.
+     *
+     * @param layers they are in the store once their uploads have ended
+     * @param holdsRecords whether some records in them wait for their turns before a broadcast lookup
+     */
+    record Written(List<SstView> layers, boolean holdsRecords) {}
+
     private final SstSorter sorter;
     private final GroupBuffer values;
     private final GroupBuffer entries;
@@ -63,8 +71,7 @@ public final class PartitionWriter {
         (subKey.length == 0 ? values : entries).add(partition, key, name, value);
     }
 
-    /** Returns the partition's layers, which are in the store once their uploads have ended. */
-    List<SstView> finish(StageLayout stage, int partition, Import.Source source, SstSorter.Uploader uploader)
+    Written finish(StageLayout stage, int partition, Import.Source source, SstSorter.Uploader uploader)
             throws IOException {
         staged.flush();
         Unstaging unstaging = new Unstaging(stage, partition, source);
@@ -72,7 +79,7 @@ public final class PartitionWriter {
         unstaging.endState();
         values.flush();
         entries.flush();
-        return sorter.upload(partition, RUN_BYTES, uploader);
+        return new Written(sorter.upload(partition, RUN_BYTES, uploader), unstaging.holdsRecords);
     }
 
     private static int stagingOf(int partition) {
@@ -88,6 +95,7 @@ public final class PartitionWriter {
         private final CellReader reader = new CellReader();
         private byte[] key = Cell.NONE;
         private @Nullable Cell previous;
+        private boolean holdsRecords;
 
         /** The state in hand, if it has bookkeeping. */
         private StageLayout.@Nullable State open;
@@ -154,8 +162,9 @@ public final class PartitionWriter {
                 PartitionWriter.this.put(partition, key, cell.state(), Codecs.LONG.encode(end++), cell.value());
             } else if (Arrays.equals(cell.state(), Cell.TIMER)) {
                 putTimer(cell.subKey(), cell.value());
-                erasable.ifPresent(
-                        timers -> list(KeyedTimer.named(cell.subKey()).timer(), timers));
+                KeyedTimer timer = KeyedTimer.named(cell.subKey());
+                holdsRecords |= timer.line() == KeyedTimer.Line.TURNS;
+                erasable.ifPresent(timers -> list(timer.timer(), timers));
             } else if (!Arrays.equals(cell.state(), Cell.KEY)) {
                 PartitionWriter.this.put(partition, key, cell.state(), cell.subKey(), cell.value());
             }

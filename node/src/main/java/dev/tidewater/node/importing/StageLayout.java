@@ -131,13 +131,24 @@ public final class StageLayout {
                 .anyMatch(spec -> spec.name().equals(name))) {
             return Optional.of(new State(new MapSpec<>(name, Codecs.BYTES, Codecs.BYTES), Optional.empty()));
         }
+        boolean isOfTurns = JoinState.isOfTurns(name);
+        requireCanHold(isOfTurns);
         Optional<State> state = JoinState.AS_BYTES.stream()
-                .filter(spec -> spec.name().equals(name)
-                        && (stage.tableLookup() != null || (stage.isInternal() && JoinState.isOfTurns(name))))
+                .filter(spec -> spec.name().equals(name) && (stage.tableLookup() != null || isOfTurns))
                 .findAny()
                 .map(spec -> new State(spec, Optional.empty()));
         state.ifPresent(_ -> keepsRecordBytes = true);
         return state;
+    }
+
+    /** Such a record lies before the exported offsets, so nothing would read it again. */
+    private void requireCanHold(boolean isOfTurns) {
+        if (isOfTurns && !stage.isInternal()) {
+            throw new IllegalArgumentException(
+                    "this is of a record that waited for its turn before a broadcast lookup, and stage " + stage.name()
+                            + " could not finish it without being re-keyed. Start a job from the savepoint, let it catch up,"
+                            + " and export a savepoint of that job which you take while the broadcast tables are quiet");
+        }
     }
 
     /** Whether some cells hold values of the stage's internal topic, as the exported code encoded them. */
@@ -197,7 +208,8 @@ public final class StageLayout {
     }
 
     public void requireCanFire(Timer timer) {
-        boolean isTurn = stage.isInternal() && KeyedTimer.Line.of(timer) == KeyedTimer.Line.TURNS;
+        boolean isTurn = KeyedTimer.Line.of(timer) == KeyedTimer.Line.TURNS;
+        requireCanHold(isTurn);
         if (stage.onTimer() == null
                 && !isTurn
                 && (stage.tableLookup() == null || JoinTimer.of(timer).isEmpty())) {

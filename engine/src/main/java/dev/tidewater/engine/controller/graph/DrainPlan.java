@@ -20,6 +20,8 @@ import java.util.stream.IntStream;
  *
  * <p>No order does that for a join whose two sides come from one stage. Such a join keeps what it holds if the new graph can finish
  * that. If not, it must be found empty, like a dropped stage that holds records for the watermark.
+ *
+ * <p>A record that waits for its turn before a broadcast lookup is still in flight. So each stage lets all of those go on before it stops.
  */
 final class DrainPlan {
     /** @param visits follow once the stage is stopped, and make the next one ready to be */
@@ -88,11 +90,7 @@ final class DrainPlan {
         if (!running.isEmpty()) {
             visits.add(Visit.plain(chooseNext()));
         }
-        return new Step(
-                stage,
-                visits.stream()
-                        .map(visit -> visit.flushingTurns(needs.flushed().contains(nameOf(visit.stage()))))
-                        .toList());
+        return new Step(stage, visits.stream().map(Visit::flushingTurns).toList());
     }
 
     private int chooseNext() {

@@ -167,8 +167,8 @@ public final class GraphOfferer {
     }
 
     private void prepare(GraphDiff diff, JobTopology running) {
-        Attempt next =
-                new Attempt(ports.random().nextLong(), running.graphVersion(), diff, describe(diff), needsOf(diff));
+        Attempt next = new Attempt(
+                ports.random().nextLong(), running.graphVersion(), diff, describe(diff), needsOf(diff, running));
         attempt = Optional.of(next);
         startedMillis = Math.min(ports.loop().wallMillis(), ports.log().nowMillis());
         Consumer<String> refuse = why -> {
@@ -200,14 +200,14 @@ public final class GraphOfferer {
                                                         job, schema, orders.graphVersion(), diff, fresh))))));
     }
 
-    private ClosingNeeds needsOf(GraphDiff diff) {
+    private ClosingNeeds needsOf(GraphDiff diff, JobTopology running) {
         return new ClosingNeeds(
                 diff.toBeEmptied(orders.drops()),
                 diff.givenUp(orders.drops()),
                 job.stages().stream()
                         .flatMap(stage -> diff.replacements().predecessorOf(stage.name()).stream())
                         .toList(),
-                diff.toBeFlushed());
+                running.inputs().stream().map(JobTopology.Input::stage).toList());
     }
 
     private static Optional<String> misfitOf(Attempt it, JobTopology running) {

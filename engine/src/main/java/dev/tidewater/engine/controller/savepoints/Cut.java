@@ -55,8 +55,8 @@ public final class Cut {
             this(stage, held, false);
         }
 
-        public Visit flushingTurns(boolean flushes) {
-            return new Visit(stage, held, flushes);
+        public Visit flushingTurns() {
+            return new Visit(stage, held, true);
         }
 
         public static Visit plain(int stage) {

@@ -169,6 +169,12 @@ public record BroadcastPast(
         return turns.filter(Turns::mayHoldRecords).isPresent();
     }
 
+    /** For a range that is given such records from outside. */
+    public BroadcastPast holdingRecords() {
+        Turns before = turns.orElse(new Turns(TurnFloors.NONE, List.of(), false, 0));
+        return with(seen, Optional.of(new Turns(before.reached, before.steps, true, before.aheadMillis)));
+    }
+
     /** For keys that have changed partitions, so that a slice no longer says which they are. */
     public BroadcastPast withoutLeads() {
         return with(

@@ -74,16 +74,6 @@ public final class GraphDiff {
                 .toList();
     }
 
-    /** The stages for which the new graph could not run a record that had waited for its turn before a broadcast lookup. */
-    public List<String> toBeFlushed() {
-        return before.stages().stream()
-                .filter(was -> after.stageNamed(was.name())
-                        .filter(now -> HeldRecords.takesTheSame(was, now))
-                        .isEmpty())
-                .map(StageSchema::name)
-                .toList();
-    }
-
     /** If not, workers of both versions can work side by side. */
     public boolean changesGraph() {
         return Compatibility.ofWiring(after, before).isPresent();

@@ -41,14 +41,10 @@ public final class HeldRecords {
      * they hold the watermark back only if the stage had event time. Other operators' records are judged with their states.
      */
     static boolean carryOver(StageSchema was, StageSchema now) {
-        return plainJoinsOf(was).isEmpty() || takesTheSame(was, now);
-    }
-
-    /** Whether new code would make the same of a record that was in a stage's topic. */
-    static boolean takesTheSame(StageSchema was, StageSchema now) {
-        return plainJoinsOf(now).equals(plainJoinsOf(was))
-                && Compatibility.unreadableRecords(now, was).isEmpty()
-                && Wiring.of(now).hasEventTime() == Wiring.of(was).hasEventTime();
+        return plainJoinsOf(was).isEmpty()
+                || (plainJoinsOf(now).equals(plainJoinsOf(was))
+                        && Compatibility.unreadableRecords(now, was).isEmpty()
+                        && Wiring.of(now).hasEventTime() == Wiring.of(was).hasEventTime());
     }
 
     public static String ofDroppedStage(String stage) {

@@ -174,13 +174,6 @@ public final class RangeTurns {
         return sent == null ? millis -> millis : sent.newDelay()::delay;
     }
 
-    /** See {@link SentTurns#flush}. */
-    public void flush() {
-        if (sent != null) {
-            sent.flush();
-        }
-    }
-
     public Optional<Problem> problem(JobTopology topology) {
         return sent == null ? Optional.empty() : sent.problem(topology);
     }

@@ -182,7 +182,8 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
                 || turn.dueMillis() <= Math.min(dueLimitMillis(), firstDueMillis.getAsLong());
     }
 
-    boolean holdsRecords() {
+    @Override
+    public boolean holdsRecords() {
         return firstDueMillis.getAsLong() != Long.MAX_VALUE;
     }
 
@@ -212,12 +213,13 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
         return new BehindHeld(() -> firstDueMillis.getAsLong(), () -> lastDueMillis);
     }
 
-    /** Lets all that it holds go on, since a sender has been stopped and makes no progress. */
-    void flush() {
+    @Override
+    public boolean flush() {
         if (holdsRecords() && !isFlushing) {
             isFlushing = true;
             shared.order().wake().run();
         }
+        return !holdsRecords();
     }
 
     /** Asks the senders for marks while anything waits for them. */

@@ -6,13 +6,42 @@ import java.util.function.LongSupplier;
 public interface TurnOrder {
     /** For a range that takes no turns. What it has inherited from code with a broadcast table goes on at once. */
     static TurnOrder atOnce(boolean mayHoldRecords) {
-        return () -> mayHoldRecords;
+        return new TurnOrder() {
+            private LongSupplier firstDueMillis = () -> Long.MAX_VALUE;
+
+            @Override
+            public boolean mayHoldRecords() {
+                return mayHoldRecords;
+            }
+
+            @Override
+            public void watchTimers(LongSupplier firstMillis) {
+                firstDueMillis = firstMillis;
+            }
+
+            @Override
+            public boolean holdsRecords() {
+                return firstDueMillis.getAsLong() != Long.MAX_VALUE;
+            }
+
+            @Override
+            public boolean flush() {
+                return !holdsRecords();
+            }
+        };
     }
 
+    /** Whether the range may have inherited any. */
     boolean mayHoldRecords();
 
     /** @param firstMillis gives a time before which no held record is due */
-    default void watchTimers(LongSupplier firstMillis) {}
+    void watchTimers(LongSupplier firstMillis);
+
+    /** It is also true while the range has yet to find out. */
+    boolean holdsRecords();
+
+    /** Lets all that the range holds go on, since a sender has been stopped and makes no progress. Returns whether none is left. */
+    boolean flush();
 
     /** Records that are due up to this may go on. */
     default long dueLimitMillis() {

@@ -59,12 +59,15 @@ public final class DeadLetterWriter {
                         failed.timer() + ": " + reason)));
     }
 
-    /** An event that a join had held becomes the same letter as if it had been rejected on its arrival. */
+    /** A record that was held, by a join or for its turn, becomes the same letter as if it had been rejected on its arrival. */
     public boolean add(byte[] key, JoinState.HeldEvent event, String reason) {
-        return count(add(
-                stage.deadLetterTopic(),
-                new DeadLetter(partition.index(), event.offset(), key, event.value(), reason)
-                        .withTimestamp(event.timestampMillis())));
+        return count(add(stage.deadLetterTopic(), asRead(key, event, reason)));
+    }
+
+    /** Names a held record by the place that its letter would have. */
+    public String describe(byte[] key, JoinState.HeldEvent event) {
+        DeadLetter letter = asSent(asRead(key, event, ""));
+        return "the record that was sent to partition %d at offset %d".formatted(letter.partition(), letter.offset());
     }
 
     public boolean addLate(Records records, int index, long watermark) {
@@ -80,15 +83,6 @@ public final class DeadLetterWriter {
         byte[] key = copy(records.data(), records.keyStarts()[index], records.keyLengths()[index]);
         byte[] value =
                 copy(records.data(), records.valueStarts()[index] + header, records.valueLengths()[index] - header);
-        Optional<SentRecord> original = originalIn(value);
-        if (original.isPresent()) {
-            SentRecord sent = original.get();
-            return add(
-                    topic,
-                    new DeadLetter(sent.partition(), sent.offset(), sent.key(), sent.value(), reason)
-                            .withOwnHeaders(sent.headers())
-                            .withTimestamp(sent.timestampMillis()));
-        }
         int source = PreloadOffsets.kafkaPartition(partition.index(), records.offsets()[index]);
         long offset = PreloadOffsets.kafkaOffset(records.offsets()[index]);
         long millis = header > 0 ? Envelope.timestampOf(records, index) : records.timestamps()[index];
@@ -112,22 +106,33 @@ public final class DeadLetterWriter {
                                 millis));
     }
 
-    /** A re-keyed stage's letters are those that it would have written on its Kafka topic. A stranger's record has no original. */
-    private Optional<SentRecord> originalIn(byte @Nullable [] value) {
-        try {
-            return stage.keyLayout() == KeyLayout.REKEYED && value != null
-                    ? Optional.of(SentRecord.CODEC.decode(value, 0, value.length))
-                    : Optional.empty();
-        } catch (BadRecordException _) {
-            return Optional.empty();
-        }
+    private DeadLetter asRead(byte[] key, JoinState.HeldEvent event, String reason) {
+        return new DeadLetter(partition.index(), event.offset(), key, event.value(), reason)
+                .withTimestamp(event.timestampMillis());
     }
 
-    private boolean add(@Nullable String topic, DeadLetter letter) {
+    /** Every letter passes through here. */
+    private boolean add(@Nullable String topic, DeadLetter asRead) {
         if (topic != null) {
-            draft.addDeadLetter(topic, letter);
+            draft.addDeadLetter(topic, asSent(asRead));
         }
         return topic != null;
+    }
+
+    /** A re-keyed stage's letters are those that it would have written on its Kafka topic. A stranger's record has no original. */
+    private DeadLetter asSent(DeadLetter asRead) {
+        byte[] value = asRead.value();
+        if (stage.keyLayout() != KeyLayout.REKEYED || value == null) {
+            return asRead;
+        }
+        try {
+            SentRecord sent = SentRecord.CODEC.decode(value, 0, value.length);
+            return new DeadLetter(sent.partition(), sent.offset(), sent.key(), sent.value(), asRead.reason())
+                    .withOwnHeaders(sent.headers())
+                    .withTimestamp(sent.timestampMillis());
+        } catch (BadRecordException _) {
+            return asRead;
+        }
     }
 
     private boolean count(boolean added) {

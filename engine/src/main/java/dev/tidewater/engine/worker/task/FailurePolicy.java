@@ -188,7 +188,9 @@ final class FailurePolicy {
                 : rejectsAtHome().add(due, null, home.position(), reason);
         if (!isSetAside) {
             return block(
-                    siteOf(due), due.timer() + " failed (" + reason + ") and no dead-letter topic can take it", null);
+                    siteOf(due),
+                    subjectOf(due) + " failed (" + reason + ") and no dead-letter topic can take it",
+                    null);
         }
         if (held.isPresent()) {
             // Its writes only take the event out of the state.
@@ -217,7 +219,7 @@ final class FailurePolicy {
         Optional<String> skipWaits = isForbidden(due) ? whySkipWaits(due.timer()) : Optional.empty();
         return block(
                 site,
-                "for " + due.timer() + " the function threw " + error
+                "for " + subjectOf(due) + " the function threw " + error
                         + skipWaits.map("; "::concat).orElse(""),
                 error);
     }
@@ -304,6 +306,14 @@ final class FailurePolicy {
         effects.replaceTimer(key, due, successor.timer());
         spendSkipsOf(site);
         return true;
+    }
+
+    /** What the call of the timer at the head was made for. */
+    private String subjectOf(KeyedTimer due) {
+        return window.headCall()
+                .releasedEvent()
+                .map(held -> rejectsAtHome().describe(due.key(), held))
+                .orElseGet(due.timer()::toString);
     }
 
     private boolean isForbidden(KeyedTimer timer) {

@@ -60,6 +60,7 @@ public final class RangeProcessor {
     private final RangeKeys keys;
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
+    private final TurnOrder turnOrder;
     private final TableGate tables;
     private final CallWindow window;
     private final Sequencer sequencer;
@@ -103,18 +104,12 @@ public final class RangeProcessor {
                 start.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
         Optional<TurnOrder> turns =
                 Optional.ofNullable(lookups).flatMap(it -> it.turns().order());
+        this.turnOrder = turns.orElseGet(() -> TurnOrder.atOnce(holdsRecords));
         this.timers = hasOwnTimers
                         || holdsRecords
                         || (turns.isPresent()
                                 && !KeyGroups.isCutBy(start.range().slice()))
-                ? new RangeTimers(
-                        taskContext,
-                        start.range().slice(),
-                        backend,
-                        changes,
-                        join,
-                        hasOwnTimers,
-                        turns.orElse(TurnOrder.atOnce(holdsRecords)))
+                ? new RangeTimers(taskContext, start.range().slice(), backend, changes, join, hasOwnTimers, turnOrder)
                 : null;
         this.keys = new RangeKeys(call, backend, taskContext.inputs().layout(), start);
         this.placement = taskContext.inputs().placementOf(call.stage(), partition);
@@ -155,6 +150,10 @@ public final class RangeProcessor {
         return tables;
     }
 
+    public TurnOrder turnOrder() {
+        return turnOrder;
+    }
+
     public RangeCheckpoints checkpoints() {
         return checkpoints;
     }
@@ -184,7 +183,7 @@ public final class RangeProcessor {
         return marks.firedThrough() >= watermark
                 && marks.hasFiredAll()
                 && (timers == null || timers.hasFinishedWhatWasDue())
-                && (tables.turns() == null || !tables.turns().holdsRecords());
+                && !turnOrder.holdsRecords();
     }
 
     OutputSchemas outputSchemas() {
