@@ -416,6 +416,7 @@
 - [H3. Expired producer state is believed once compaction has been turned off](bugs/bug-H3-state-of-a-topic-that-was-compacted.md)
 - [H4. A broker that is behind lets a job go on with an output's old number of partitions](bugs/bug-H4-lagging-broker-hides-a-growth.md)
 - [H5. An orderly stop leaves results in doubt if the controller is stopped right after the workers](bugs/bug-H5-controller-stopped-right-after-its-workers.md)
+- [HL1. A change of the graph can give a slow partition's backlog later broadcast rows](bugs/bug-HL1-later-rows-after-a-change-of-the-graph.md)
 - [I1. A worker that came back after many failures could take from a dozen others](bugs/bug-I1-many-sources.md)
 - [I10. On Kafka 3.9 an output's lost tail could go unreported](bugs/bug-I10-lost-output-tail-on-kafka-3-9.md)
 - [I2. One broker's wrong clock stopped a job with a time to live once a worker restarted](bugs/bug-I2-brokers-clock-blocks-a-new-worker.md)
@@ -577,6 +578,8 @@
 - [O3. A sound leader was deposed when Kafka turned slow](bugs/bug-O3-deposed-when-kafka-turns-slow.md)
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
+- [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
+- [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
@@ -819,6 +822,7 @@
 - [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
 - [US14. A few milliseconds between a node's two clocks gave a join a later row](bugs/bug-US14-short-leap-undoes-a-joins-order.md)
 - [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
+- [UW1. A held record's dead letter was an internal frame](bugs/bug-UW1-a-held-records-dead-letter.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)
 - [V3. After a move or a pause, a key's old request can end after its later ones](bugs/bug-V3-old-request-after-a-move.md)

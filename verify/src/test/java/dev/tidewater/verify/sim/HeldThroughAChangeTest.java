@@ -12,10 +12,12 @@ import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,17 +43,34 @@ class HeldThroughAChangeTest {
     void behindABlockedSenderEachRecordGoesWhollyThroughOneGraph(int level, boolean auditsFirst) {
         start(level, graph(auditsFirst, false));
         send(0, POISON);
+        holdFiveTrips();
+
+        change(graph(!auditsFirst, true));
+
+        assertThat(billsOf("audit")).containsExactlyInAnyOrderElementsOf(audits);
+        assertThat(billsOf("fare")).hasSameSizeAs(fares);
+    }
+
+    @Test
+    void theBlockedSendersBacklogHasTheRowsOfItsOwnTime() {
+        start(4, graph(true, false));
+        send(0, POISON);
+        holdFiveTrips();
+
+        change(graph(true, true));
+
+        KnownBug.expectFailure(
+                "HL1", "fare poison 6", () -> assertThat(billsOf("fare")).containsExactlyInAnyOrderElementsOf(fares));
+    }
+
+    /** They are in partition 1, and wait for partition 0. */
+    private void holdFiveTrips() {
         for (int i = 0; i < 5; i++) {
             raiseRate();
             send(1, "trip" + i);
         }
         job.world.timeline().runFor(5 * SECONDS);
         assertThat(billsOf("fare")).as("the fares while the records are held").hasSize(2);
-
-        change(graph(!auditsFirst, true));
-
-        assertThat(billsOf("audit")).containsExactlyInAnyOrderElementsOf(audits);
-        assertThat(billsOf("fare")).hasSameSizeAs(fares);
     }
 
     private void start(int level, Job first) {
