@@ -322,15 +322,19 @@
 - [CM4. A rescale while an output had too few replicas got the old owners fenced](bugs/bug-CM4-too-few-replicas-fence-workers.md)
 - [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
-- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT12. An accepted upgrade stranded the keys that had a null](bugs/bug-CT12-an-upgrade-strands-keys.md)
+- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
 - [CT2b. `joinAsOf` loses rows and revives deleted ones if their keys have two spellings](bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md)
 - [CT3. Deleting a savepoint deleted the notes of its `copy-unread`](bugs/bug-CT3-deletion-takes-the-note-of-a-copy.md)
 - [CT3b. A topic that is joined with itself keeps no order between spellings](bugs/bug-CT3b-a-topic-joined-with-itself-keeps-no-order.md)
 - [CT4. A damaged copy of the control log, or a lost note of a stop, was never mended](bugs/bug-CT4-damaged-copy-and-lost-stop.md)
+- [CT4a. A rescale split the keys of a serde](bugs/bug-CT4a-a-rescale-splits-a-serdes-keys.md)
+- [CT4b. A serde that does not sort gives equal keys two states](bugs/bug-CT4b-a-serdes-map-in-two-orders.md)
 - [CT5. The limit on waiting moves also refused `drain`](bugs/bug-CT5-queue-of-moves-refuses-a-drain.md)
+- [CT5a. Two spellings of a key in one partition changed places](bugs/bug-CT5a-spellings-in-one-partition-change-places.md)
 - [CT6. One offline partition of the journal kept a worker from joining](bugs/bug-CT6-offline-journal-keeps-workers-out.md)
+- [CT6a. A re-keyed stage made dead letters of records over 2.1 MB](bugs/bug-CT6a-large-records-become-dead-letters.md)
 - [CT7. `certs` made its directory with mode 0755](bugs/bug-CT7-certs-directory-is-open.md)
 - [CV1. A second step back of the clock undid a confirmed rescale](bugs/bug-CV1-second-step-back.md)
 - [CV2. A range that has just moved while it was quiet cannot go back](bugs/bug-CV2-no-going-back-after-a-quiet-move.md)
@@ -503,6 +507,7 @@
 - [K68. Faults and set-ups that no test has](bugs/bug-K68-faults-that-no-test-has.md)
 - [K7. A worker that was frozen together with its clocks published a result again, out of order](bugs/bug-K7-frozen-clocks.md)
 - [K9. An upgrade that renamed a record's field was accepted, and every total started from zero](bugs/bug-K9-renamed-field.md)
+- [KB4. A subject's first schema that was linked late was misread, and kept](bugs/bug-KB4-a-late-schema-is-misread.md)
 - [KN1. A `join` showed an event that was held up a row from after it](bugs/bug-KN1-held-up-event-sees-a-later-row.md)
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
@@ -616,6 +621,7 @@
 - [PB7. A restore took a table's added partitions for a first load](bugs/bug-PB7-added-partition-taken-for-a-load.md)
 - [PB8. In a rolling upgrade that changed a window's size, new workers dropped what old ones had combined](bugs/bug-PB8-combined-records-dropped-in-an-upgrade.md)
 - [PB9. After an interrupted change of the graph, `upgrade` said that nothing was changed](bugs/bug-PB9-interrupted-graph-change.md)
+- [PB9a. A subject's alias blocked its records](bugs/bug-PB9a-an-alias-blocks-its-records.md)
 - [PC1. A partition went idle before a Java producer had left a silent broker](bugs/bug-PC1-idle-before-senders-reconnect.md)
 - [PC2. `--start latest` dropped the first half of a transaction that committed later](bugs/bug-PC2-latest-splits-a-transaction.md)
 - [PC3. `--start TIME` began at a transaction's marker, and counted older events](bugs/bug-PC3-time-starts-at-a-marker.md)
@@ -843,6 +849,7 @@
 - [W1. A reader's key can make a trusting codec exhaust a node's heap](bugs/bug-W1-readers-key-reaches-the-codec.md)
 - [W251. A skip of all late records dropped those that the dead letters could have taken](bugs/bug-W251-late-records-dropped-by-a-skip.md)
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
+- [WD3. After a full restart, a sound record became a dead letter](bugs/bug-WD3-timing-decides-a-records-size.md)
 - [WR1. A restart of a wide job with a `keyBy` waited for minutes](bugs/bug-WR1-a-wide-restart-runs-out-of-room.md)
 - [WV1. With a broadcast table, timers that asked early repeated their requests](bugs/bug-WV1-early-requests-and-broadcast-tables.md)
 - [WV2. A correction overtook its closing result if its window was chained to a `reduce`](bugs/bug-WV2-correction-from-a-chained-window.md)

@@ -76,6 +76,15 @@ public final class Stage<K, V> {
         return parts.isFront;
     }
 
+    /**
+     * Whether it keeps no state, and sends a key's spellings on as one key. Ranges go by the senders' bytes, so each of its partitions
+     * must be one range, or two spellings could change places.
+     */
+    public boolean joinsSpellings() {
+        boolean isOnlyASource = parts.keyLayout == KeyLayout.CHECKED && parts.keyUse == KeyUse.NONE;
+        return parts.isFront || (parts.passesKeysOn && (isOnlyASource || hasKeysWithSchemaIds()));
+    }
+
     public KeyUse keyUse() {
         return parts.keyUse;
     }
@@ -366,6 +375,12 @@ public final class Stage<K, V> {
          */
         public Builder<K, V> readingTable() {
             parts.readsTable = true;
+            return this;
+        }
+
+        /** Not for jobs. See {@link Stage#joinsSpellings}. */
+        public Builder<K, V> passingKeysOn() {
+            parts.passesKeysOn = true;
             return this;
         }
 

@@ -39,6 +39,7 @@ final class StageParts<K, V> implements Cloneable {
 
     KeyLayout keyLayout = KeyLayout.SENDERS_BYTES;
     boolean isFront;
+    boolean passesKeysOn;
     KeyUse keyUse = KeyUse.STATE;
 
     @Nullable

@@ -15,8 +15,8 @@ import java.util.Set;
  *
  * <p>Asked for an id with a subject, Confluent's server answers from whichever context has that id under that subject. If none has, it
  * answers from the default context, or not at all. So an answer counts only if it is of the subject that was asked for. The last resort
- * is the id alone, which means the default context, or the one in the registry's URL. It is not taken if the senders' subject lies
- * in another context, which may be about to get the id.
+ * is the id alone, which means the default context, or the one in the registry's URL. It is not taken if another context may be about to
+ * get the id, as when schemas are linked with a delay.
  */
 record IdSearch(RegistryRequests requests, int id) {
     static final int NO_SUCH_SCHEMA = 40403;
@@ -27,10 +27,11 @@ record IdSearch(RegistryRequests requests, int id) {
 
     /** @param subjects under which the topic's senders may have registered it, the likeliest first */
     Optional<Found> under(List<String> subjects) throws IOException {
+        Subject likeliest = Subject.of(subjects.isEmpty() ? "" : subjects.get(0));
         Optional<IOException> refusal = Optional.empty();
         for (String subject : subjects) {
             try {
-                Optional<Found> found = under(Subject.of(subject));
+                Optional<Found> found = under(Subject.of(subject).within(likeliest));
                 if (found.isPresent() || Subject.of(subject).name().isEmpty()) {
                     return found;
                 }
@@ -43,12 +44,9 @@ record IdSearch(RegistryRequests requests, int id) {
                     + ". The registry may have several contexts, so let the job read that subject, or name the senders' subject or"
                     + " context with withSubject(...)");
         }
-        for (String subject : subjects) {
-            if (liesInAnotherContext(subject)) {
-                return Optional.empty();
-            }
-        }
-        return requests.send(path(""), null, Set.of(NO_SUCH_SCHEMA)).map(answer -> new Found(answer, Subject.of("")));
+        Optional<JsonNode> alone = requests.send(path(""), null, Set.of(NO_SUCH_SCHEMA));
+        boolean isInDoubt = alone.isPresent() && !isJson(alone.get()) && mayBeOfAnotherContext(subjects);
+        return alone.filter(any -> !isInDoubt).map(answer -> new Found(answer, Subject.of("")));
     }
 
     Optional<Found> under(Subject wanted) throws IOException {
@@ -62,11 +60,29 @@ record IdSearch(RegistryRequests requests, int id) {
         List<String> owners = told.isTextual()
                 ? List.of(told.asText())
                 : list(path("/subjects" + query + "&deleted=true")).orElse(List.of(wanted.toString()));
-        return owners.stream()
-                .map(Subject::of)
-                .filter(wanted::covers)
-                .findFirst()
-                .map(owner -> new Found(answer.get(), owner));
+        Optional<Subject> owner =
+                owners.stream().map(Subject::of).filter(wanted::covers).findFirst();
+        if (owner.isEmpty()) {
+            owner = realNameOf(wanted.toString()).filter(real -> owners.contains(real.toString()));
+        }
+        return owner.map(subject -> new Found(answer.get(), subject));
+    }
+
+    /** JSON names its own fields, so it is read alike under any schema. */
+    private static boolean isJson(JsonNode answer) {
+        return answer.path("schemaType").asText().equals(SchemaRegistry.Type.JSON.name());
+    }
+
+    private boolean mayBeOfAnotherContext(List<String> subjects) throws IOException {
+        if (subjects.isEmpty() || requests.namesContext()) {
+            return false;
+        }
+        for (String subject : subjects) {
+            if (!realNameOf(subject).orElse(Subject.of(subject)).context().isEmpty()) {
+                return true;
+            }
+        }
+        return mayHaveSeveralContexts();
     }
 
     private boolean mayHaveSeveralContexts() throws IOException {
@@ -80,19 +96,14 @@ record IdSearch(RegistryRequests requests, int id) {
         }
     }
 
-    /** The registry looks for a subject in the default context first, and then in the others. */
-    private boolean liesInAnotherContext(String subject) throws IOException {
+    /** The registry follows a subject's alias, and looks for it in the default context first, and then in the others. */
+    private Optional<Subject> realNameOf(String subject) throws IOException {
         try {
-            return !requests.namesContext()
-                    && requests.send(
-                                    HttpSchemaRegistry.pathOf(subject) + "/versions/latest",
-                                    null,
-                                    NO_SUCH_SUBJECT_OR_VERSION)
-                            .map(latest -> Subject.of(latest.path("subject").asText()))
-                            .filter(owner -> !owner.context().isEmpty())
-                            .isPresent();
+            return requests.send(
+                            HttpSchemaRegistry.pathOf(subject) + "/versions/latest", null, NO_SUCH_SUBJECT_OR_VERSION)
+                    .map(latest -> Subject.of(latest.path("subject").asText(subject)));
         } catch (RegistryRequests.RefusedException | RegistryRequests.HungUpException e) {
-            return false;
+            return Optional.empty();
         }
     }
 

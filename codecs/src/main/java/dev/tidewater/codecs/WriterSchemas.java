@@ -38,8 +38,11 @@ final class WriterSchemas<T> {
     private RegistryFormat.Reader<T> fetchReader(int id) throws IOException {
         byte[] named = RegistryFraming.headerOf(id);
         SchemaText written = registry.schemaOf(id, subjects)
-                .orElseThrow(() -> new UnknownSchemaException(
-                        named, "The registry has no such id. Check that the sender uses the same registry"));
+                .orElseThrow(
+                        () -> new UnknownSchemaException(
+                                named,
+                                "The registry has no such id under the topic's subjects. Check that the sender uses the same registry."
+                                        + " If that has several contexts, name the sender's subject or context with withSubject(...), where \":.:\" is the default one"));
         try {
             if (!written.type().equals(format.type().name())) {
                 throw new IllegalArgumentException("it is " + written.type() + ", and not " + format.type());

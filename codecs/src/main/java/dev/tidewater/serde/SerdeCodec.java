@@ -27,6 +27,7 @@ import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serde;
 import org.apache.kafka.common.serialization.Serializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Any Kafka {@link Serde} as a codec. Needs {@code kafka-clients}. It is called by one thread at a time, and is given no headers.
@@ -99,13 +100,19 @@ public final class SerdeCodec<T> implements Codec<T> {
     private final String topic;
     private final String format;
     private final Map<String, T> examples;
+    private final boolean isForKeys;
+
+    /** Made when it is first asked for, and then kept, since declarations are compared by their codecs. */
+    private @Nullable SerdeCodec<T> forKeys;
 
     private SerdeCodec(
             Serializer<T> serializer,
             Deserializer<T> deserializer,
             String topic,
             String format,
-            Map<String, T> examples) {
+            Map<String, T> examples,
+            boolean isForKeys) {
+        this.isForKeys = isForKeys;
         this.serializer = serializer;
         this.deserializer = deserializer;
         this.topic = topic;
@@ -118,21 +125,45 @@ public final class SerdeCodec<T> implements Codec<T> {
      * @param topic is what it is told, also for state
      */
     public static <T> SerdeCodec<T> of(Serde<T> serde, String topic) {
-        return new SerdeCodec<>(serde.serializer(), serde.deserializer(), topic, "", Map.of());
+        return new SerdeCodec<>(serde.serializer(), serde.deserializer(), topic, "", Map.of(), false);
     }
 
     /** See {@link Codec#format}. */
     public SerdeCodec<T> withFormat(String name) {
-        return new SerdeCodec<>(serializer, deserializer, topic, name, examples);
+        return new SerdeCodec<>(serializer, deserializer, topic, name, examples, isForKeys);
     }
 
     /** See {@link Codec#examples}. */
     public SerdeCodec<T> withExamples(Map<String, T> values) {
-        return new SerdeCodec<>(serializer, deserializer, topic, format, Map.copyOf(values));
+        return new SerdeCodec<>(serializer, deserializer, topic, format, Map.copyOf(values), isForKeys);
     }
 
     @Override
+    public synchronized Codec<T> forKeys() {
+        if (forKeys == null) {
+            forKeys = isForKeys ? this : new SerdeCodec<>(serializer, deserializer, topic, format, examples, true);
+        }
+        return forKeys;
+    }
+
+    /** A key waits if another JVM would give it other bytes, under which its state would not be found. */
+    @Override
     public byte[] encode(T value) {
+        byte[] bytes = encodeOutput(value);
+        Optional<String> unstable = isForKeys ? UnstableOrders.shownBy(value, bytes) : Optional.empty();
+        if (unstable.isPresent()) {
+            // No verdict on a schema picks a record by this header.
+            throw new UnknownSchemaException(
+                    new byte[] {(byte) ~bytes[0]},
+                    ("The serde writes the key's %s in an order that differs in each JVM, so its state would be lost in a move."
+                                    + " Upgrade to a key that holds a TreeMap or a TreeSet, or to a serializer that sorts")
+                            .formatted(unstable.get()));
+        }
+        return bytes;
+    }
+
+    @Override
+    public byte[] encodeOutput(T value) {
         byte[] bytes;
         try {
             synchronized (serializer) {

@@ -34,6 +34,9 @@ final class ContextsRegistry implements AutoCloseable {
     /** Subjects and paths. */
     final Set<String> forbidden = ConcurrentHashMap.newKeySet();
 
+    /** The subjects that some names stand for. */
+    final Map<String, String> aliases = new ConcurrentHashMap<>();
+
     private final List<Version> versions = new CopyOnWriteArrayList<>();
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final boolean isOld;
@@ -92,7 +95,7 @@ final class ContextsRegistry implements AutoCloseable {
         String named = parts[1].equals("subjects")
                 ? parts[2]
                 : query.startsWith("subject=") ? URLDecoder.decode(query.split("[=&]", -1)[1], UTF_8) : "";
-        String subject = contextOf(named).isEmpty() ? context + named : named;
+        String subject = contextOf(named).isEmpty() ? context + aliases.getOrDefault(named, named) : named;
         Optional<Object> found = switch (parts[1]) {
             case "contexts" ->
                 Optional.of(Stream.concat(Stream.of(""), versions.stream().map(Version::context))

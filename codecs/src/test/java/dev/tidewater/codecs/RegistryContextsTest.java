@@ -85,11 +85,15 @@ class RegistryContextsTest {
     }
 
     @Test
-    void anIdOfNoKnownSubjectIsOfTheDefaultContextOrOfThatInTheUrl() {
+    void anIdOfNoKnownSubjectIsOfTheOnlyContextOrOfOneThatIsNamed() {
         server.add("custom", SWAPPED);
+        assertThat(read(stageOf("in", codec).valueCodec(), 1)).isEqualTo(230L);
+
         server.add(":.linked:custom", RIGHT);
 
-        assertThat(read(stageOf("in", codec).valueCodec(), 1)).isEqualTo(230L);
+        assertWaits(stageOf("in", codecAt(server.url())).valueCodec());
+        assertThat(read(stageOf("in", codec.withSubject(":.:")).valueCodec(), 1))
+                .isEqualTo(230L);
         assertThat(read(
                         stageOf("in", codecAt(server.url() + "/contexts/.linked"))
                                 .valueCodec(),
@@ -150,6 +154,43 @@ class RegistryContextsTest {
         assertThat(read(values, 2)).isEqualTo(12L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSubjectsFirstSchemaThatIsLinkedLateIsWaitedFor(boolean isInBothContexts) {
+        server.add("other-value", SWAPPED);
+        if (isInBothContexts) {
+            server.add("in-value", RIGHT);
+        }
+        server.add(":.third:more-value", RIGHT);
+        Codec<GenericRecord> values = stageOf("in", codec).valueCodec();
+        assertWaits(values);
+
+        server.add(":.linked:in-value", RIGHT);
+
+        assertThat(read(values, 1)).isEqualTo(12L);
+    }
+
+    @Test
+    void aNamedContextIsWaitedForBeforeItExists() {
+        server.add("in-value", SWAPPED);
+        Codec<GenericRecord> values =
+                stageOf("in", codec.withSubject(":.linked:in-value")).valueCodec();
+        assertWaits(values);
+
+        server.add(":.linked:in-value", RIGHT);
+
+        assertThat(read(values, 1)).isEqualTo(12L);
+    }
+
+    @Test
+    void anAliasIsFollowed() {
+        server.add("other-value", SWAPPED);
+        server.add(":.linked:orders-value", RIGHT);
+        server.aliases.put("in-value", ":.linked:orders-value");
+
+        assertThat(read(stageOf("in", codec).valueCodec(), 1)).isEqualTo(12L);
+    }
+
     @Test
     void anOutputTakesAnIdOfAnotherContextOnlyIfItsReadersWouldFindThatSchema() throws IOException {
         SchemaText own = new SchemaText(SchemaRegistry.Type.AVRO, RIGHT);
@@ -188,6 +229,11 @@ class RegistryContextsTest {
                 .process((key, value, context) -> {})
                 .stages()
                 .get(0);
+    }
+
+    private static void assertWaits(Codec<GenericRecord> codec) {
+        patiently()
+                .untilAsserted(() -> assertThatThrownBy(() -> decode(codec, 1)).hasMessageContaining("no such id"));
     }
 
     private static Object read(Codec<GenericRecord> codec, int id) {

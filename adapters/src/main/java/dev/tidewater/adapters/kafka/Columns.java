@@ -9,6 +9,9 @@ import java.util.List;
 
 /** {@link Records} in the making. Keys, values and headers are copied, so that they never keep a whole response in memory. */
 final class Columns {
+    /** The lengths of a key and a value, and the number of headers. */
+    private static final int MAX_FRAMING_BYTES = 11;
+
     private final int maxBytes;
     private final int expectedBytes;
     private final int firstRecords;
@@ -37,7 +40,8 @@ final class Columns {
 
     /** The most that the record at which a reader has arrived would add. */
     static int bytesToAdd(BatchReader record) {
-        return Records.BYTES_PER_RECORD + (isOversized(record) ? 2 * Records.Oversized.KEPT_BYTES : record.bytesLeft());
+        return Records.BYTES_PER_RECORD
+                + (isSurelyOversized(record) ? 2 * Records.Oversized.KEPT_BYTES : record.bytesLeft());
     }
 
     boolean isEmpty() {
@@ -50,7 +54,7 @@ final class Columns {
 
     /** If it throws, nothing has been added. */
     void add(BatchReader record, BatchReader.Toll toll) throws IOException {
-        boolean cut = isOversized(record);
+        boolean cut = isSurelyOversized(record);
         int most = cut ? Records.Oversized.KEPT_BYTES : Integer.MAX_VALUE;
         makeRoom(bytesToAdd(record) - Records.BYTES_PER_RECORD);
         int keyBytes = record.readLength();
@@ -64,6 +68,11 @@ final class Columns {
         record.read(data, valueStarts[count], valueLengths[count]);
         // One byte says that there are none.
         int headerBytes = cut || record.bytesLeft() <= 1 ? 0 : record.bytesLeft();
+        if (!cut && (long) Math.max(0, keyBytes) + Math.max(0, valueBytes) + headerBytes > Log.MAX_RECORD_BYTES) {
+            cut = true;
+            headerBytes = 0;
+            keepOnlyStarts();
+        }
         int valueEnd = valueStarts[count] + Math.max(0, valueLengths[count]);
         if (headerBytes > 0) {
             record.read(data, valueEnd, headerBytes);
@@ -105,8 +114,17 @@ final class Columns {
         return records.stampedByBroker(count > 0 && !hasSendersStamps);
     }
 
-    private static boolean isOversized(BatchReader record) {
-        return record.bytesLeft() > Log.MAX_RECORD_BYTES;
+    /** One that is within a few bytes of the limit must be read before its size is known. */
+    private static boolean isSurelyOversized(BatchReader record) {
+        return record.bytesLeft() > Log.MAX_RECORD_BYTES + MAX_FRAMING_BYTES;
+    }
+
+    private void keepOnlyStarts() {
+        keyLengths[count] = Math.min(keyLengths[count], Records.Oversized.KEPT_BYTES);
+        valueLengths[count] = Math.min(valueLengths[count], Records.Oversized.KEPT_BYTES);
+        int valueStart = keyStarts[count] + Math.max(0, keyLengths[count]);
+        System.arraycopy(data, valueStarts[count], data, valueStart, Math.max(0, valueLengths[count]));
+        valueStarts[count] = valueStart;
     }
 
     private void makeRoom(int bytes) {

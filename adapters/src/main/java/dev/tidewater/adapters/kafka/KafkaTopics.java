@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
@@ -37,6 +38,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
@@ -129,10 +131,39 @@ public final class KafkaTopics implements AutoCloseable {
                     .map(each -> like(each.getKey(), each.getValue().asked()))
                     .toList());
         }
+        jobTopics.stream()
+                .filter(name -> topics.useOf(name) == TopicUse.BETWEEN_STAGES)
+                .filter(name -> plans.keySet().stream()
+                        .noneMatch(created -> created.name().equals(name)))
+                .forEach(this::makeRoomIn);
         return Stream.concat(
                         plans.values().stream().flatMap(plan -> plan.notes().stream()),
                         requirePresent(topics, jobTopics).stream())
                 .toList();
+    }
+
+    /** Earlier builds created a topic between stages with a lower limit. If Kafka keeps that, a record that needs more waits and says so. */
+    private void makeRoomIn(String name) {
+        String setting = TopicConfig.MAX_MESSAGE_BYTES_CONFIG;
+        long present = Long.parseLong(settingsOf(name).getOrDefault(setting, "0"));
+        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+        for (String bytes : TopicSettings.choicesFor(setting, Integer.toString(Topics.MAX_INTERNAL_BATCH_BYTES))) {
+            if (Long.parseLong(bytes) <= present) {
+                return;
+            }
+            AlterConfigOp raise = new AlterConfigOp(new ConfigEntry(setting, bytes), AlterConfigOp.OpType.SET);
+            try {
+                await(
+                        "raise " + setting + " of topic " + name,
+                        admin.incrementalAlterConfigs(Map.of(topic, List.of(raise)))
+                                .all());
+                return;
+            } catch (KafkaSetupException e) {
+                if (e.getCause() == null || !isRefusedSetting(e.getCause())) {
+                    return;
+                }
+            }
+        }
     }
 
     /**

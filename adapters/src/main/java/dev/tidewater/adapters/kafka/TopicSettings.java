@@ -38,7 +38,8 @@ final class TopicSettings {
 
     /** What to ask for in turn, where a service's rules refuse the first choice. */
     private static final Map<String, List<String>> SECOND_CHOICES = Map.of(
-            TopicConfig.MAX_MESSAGE_BYTES_CONFIG, numbers(8 << 20, 4 << 20, 2 << 20, 1 << 20),
+            TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+                    numbers(8 << 20, 4 << 20, Topics.MAX_JOB_BATCH_BYTES, 2 << 20, 1 << 20),
             TopicConfig.SEGMENT_BYTES_CONFIG, numbers(64 << 20, 128 << 20, 256 << 20),
             TopicConfig.RETENTION_MS_CONFIG,
                     numbers(Duration.ofDays(365).toMillis(), Duration.ofDays(90).toMillis(), MIN_RETENTION.toMillis()));
@@ -50,6 +51,7 @@ final class TopicSettings {
         settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas));
         settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_JOB_BATCH_BYTES));
         if (use == TopicUse.BETWEEN_STAGES) {
+            settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(Topics.MAX_INTERNAL_BATCH_BYTES));
             // The controller trims what has been read. A limit blocks the reader that it overtakes, so an operator may
             // set one.
             settings.put(TopicConfig.RETENTION_MS_CONFIG, FOR_EVER);

@@ -297,7 +297,7 @@ class FetchedRecordsTest {
     @ParameterizedTest
     @EnumSource(CompressionType.class)
     void aRecordOverTheLimitIsCutShortAndItsNeighboursAreWhole(CompressionType type) {
-        byte[] huge = new byte[Log.MAX_RECORD_BYTES];
+        byte[] huge = new byte[Log.MAX_RECORD_BYTES + 10];
         byte[] small = {7};
         PartitionData share = shareOf(batchOf(
                 Compression.of(type).build(),
@@ -323,7 +323,30 @@ class FetchedRecordsTest {
             }
         }
 
-        assertThat(seen).containsExactly("1+1", "1+1024 of 1+20971520", "1024+-1 of 20971520+-1", "1+1 of 1+1", "1+1");
+        assertThat(seen).containsExactly("1+1", "1+1024 of 1+20971530", "1024+-1 of 20971530+-1", "1+1 of 1+1", "1+1");
+    }
+
+    @Test
+    void kafkasFramingDoesNotCountTowardsTheLimit() {
+        byte[] key = new byte[2000];
+        byte[] fitting = new byte[Log.MAX_RECORD_BYTES - key.length];
+        byte[] larger = new byte[fitting.length + 1];
+        larger[0] = 7;
+        PartitionData share =
+                shareOf(batchOf(Compression.NONE, new SimpleRecord(1, key, fitting), new SimpleRecord(1, key, larger)));
+
+        try (OpenBatches open = new OpenBatches()) {
+            Records first = records(FetchedRecords.decodePatiently(new Wanted(PARTITION, 0, 4096, false), share, open)
+                    .result());
+            Records second = records(FetchedRecords.decodePatiently(new Wanted(PARTITION, 1, 4096, false), share, open)
+                    .result());
+
+            assertThat(first.isOversized(0)).isFalse();
+            assertThat(first.valueLengths()[0]).isEqualTo(fitting.length);
+            assertThat(second.oversizedAt(0)).isEqualTo(new Records.Oversized(0, key.length, larger.length));
+            assertThat(second.data()).hasSize(2 * Records.Oversized.KEPT_BYTES);
+            assertThat(second.data()[second.valueStarts()[0]]).isEqualTo((byte) 7);
+        }
     }
 
     @ParameterizedTest

@@ -149,6 +149,23 @@ class KafkaTopicsIT {
                         .hasMessageContainingAll(topics.journal(), "set " + name + "=" + safe + " on it"));
     }
 
+    @Test
+    void aTopicBetweenStagesIsGivenRoomForLargeRecordsEvenIfAnEarlierBuildCreatedIt() {
+        Topics topics = new Topics("roomy");
+        String between = "tidewater.roomy.to.sums";
+        String setting = "max.message.bytes";
+        String wanted = Integer.toString(Topics.MAX_INTERNAL_BATCH_BYTES);
+        setup.createMissing(topics, List.of(between), 1);
+        assertThat(setup.settingsOf(between)).containsEntry(setting, wanted);
+        set(between, setting, Integer.toString(Topics.MAX_JOB_BATCH_BYTES));
+        Awaitility.await().until(() -> !wanted.equals(setup.settingsOf(between).get(setting)));
+
+        setup.createMissing(topics, List.of(between), 1);
+
+        Awaitility.await()
+                .untilAsserted(() -> assertThat(setup.settingsOf(between)).containsEntry(setting, wanted));
+    }
+
     @ParameterizedTest
     @CsvSource({"cleanup.policy, compact, delete", "unclean.leader.election.enable, true, false"})
     void aTopicBetweenStagesInheritsNoUnsafeDefaultAndIsCheckedLater(String name, String unsafe, String safe) {

@@ -171,6 +171,9 @@ final class StagePlan<K, V> {
     void takeRecordsFrom(Route<?, ?> route) {
         keepsSourceKey = route.keepsSourceKey();
         mergesSpellings = route.mergesSpellings();
+        if (mergesSpellings) {
+            route.feeds().forEach(feed -> feed.stage().builder.passingKeysOn());
+        }
     }
 
     /** See {@link Route#mergesSpellings}. */

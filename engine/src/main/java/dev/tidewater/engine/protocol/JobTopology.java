@@ -476,6 +476,11 @@ public record JobTopology(
                 || job.stages().get(stageOf(partition)).tableLookup() != null;
     }
 
+    /** Whether a partition may not be cut at all. */
+    public boolean staysWhole(Job job, int partition) {
+        return job.stages().get(stageOf(partition)).joinsSpellings();
+    }
+
     /** The partition to read: that of the very topic which the job's offsets belong to. */
     public Partition source(int partition) {
         Partition named = locate(partition);

@@ -8,6 +8,12 @@ public final class OutputLimits {
     /** The largest key, value and headers, together, that any output record may have, whatever its topic would take. */
     public static final int MAX_RECORD_BYTES = recordBytesWithin(Topics.MAX_JOB_BATCH_BYTES);
 
+    /**
+     * The largest record that a front passes on to a re-keyed stage. It is under what one event may write, by enough for its envelope, and for
+     * the stage to hold it.
+     */
+    public static final int MAX_REKEYED_BYTES = 8_000_000;
+
     private OutputLimits() {}
 
     /** Leaves room for a broker that compresses the batch again and makes it slightly larger. */

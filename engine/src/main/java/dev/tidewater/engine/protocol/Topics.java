@@ -27,6 +27,9 @@ public record Topics(String prefix, String job) {
     /** What the job's input and outputs are created to accept: a record of 2 MiB, with room for the batch around it. */
     public static final int MAX_JOB_BATCH_BYTES = (2 << 20) + (64 << 10);
 
+    /** What a topic between stages is created to accept: the largest record of a front, with room for any envelope. */
+    public static final int MAX_INTERNAL_BATCH_BYTES = 8 << 20;
+
     public Topics(String job) {
         this(USUAL_PREFIX, job);
     }

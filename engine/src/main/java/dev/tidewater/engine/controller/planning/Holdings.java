@@ -171,17 +171,24 @@ final class Holdings {
                 epochState.range(),
                 Optional.of(epochState.owner()).filter(heartbeats::canKeepRanges),
                 load.map(known -> known.buckets(loads.scale())).orElse(List.of()),
-                load.map(known -> hotKeysOf(epochState.range().partition(), known))
-                        .orElse(List.of()),
+                hotKeysOf(epochState.range(), load),
                 bytesOf(epochState),
                 Stream.concat(leftovers.copiesOf(epochState).stream(), copies.of(epochState).stream())
                         .toList());
     }
 
-    private List<Holding.HotKey> hotKeysOf(int partition, RangeLoad load) {
+    /** To the planner, a range that must not be cut is like one key. */
+    private List<Holding.HotKey> hotKeysOf(Range range, Optional<RangeLoad> load) {
         Map<Slice, Double> bySlice = new LinkedHashMap<>();
-        load.hotKeys()
-                .forEach((hash, calls) -> bySlice.merge(loads.narrowestAround(partition, hash), calls, Double::sum));
+        boolean staysWhole = loads.staysWhole(range.partition());
+        if (staysWhole) {
+            bySlice.put(range.slice(), 0.0);
+        }
+        load.ifPresent(known -> known.hotKeys()
+                .forEach((hash, calls) -> bySlice.merge(
+                        staysWhole ? range.slice() : loads.narrowestAround(range.partition(), hash),
+                        calls,
+                        Double::sum)));
         return bySlice.entrySet().stream()
                 .map(key -> new Holding.HotKey(key.getKey(), Math.round(key.getValue() * loads.scale())))
                 .toList();

@@ -176,9 +176,16 @@ final class Loads {
 
     /** The narrowest range that a key can have. */
     Slice narrowestAround(int partition, int hash) {
+        if (staysWhole(partition)) {
+            return Slice.ALL;
+        }
         return context.state().layout().keepsKeyGroupsWhole(context.job(), partition)
                 ? KeyGroups.sliceOf(hash)
                 : new Slice(hash, hash + 1);
+    }
+
+    boolean staysWhole(int partition) {
+        return context.state().layout().staysWhole(context.job(), partition);
     }
 
     /** Empty until its owner has reported it. */

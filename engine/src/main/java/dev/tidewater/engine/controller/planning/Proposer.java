@@ -18,11 +18,13 @@ import dev.tidewater.engine.controller.placement.Placement;
 import dev.tidewater.engine.controller.placement.Planner;
 import dev.tidewater.engine.controller.placement.Relief;
 import dev.tidewater.engine.controller.placement.StageBalancer;
+import dev.tidewater.engine.controller.placement.WholePartitions;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.PartitionHistory;
 import dev.tidewater.engine.keyspace.PartitionIds;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus.Role;
@@ -237,7 +239,7 @@ final class Proposer {
         return useAllWorkers && !workers.containsAll(candidates.active()) ? workers.size() : candidates.wanted();
     }
 
-    /** Moves the cuts that an earlier build made within the key groups of a join's stage, once every range has an owner. */
+    /** Moves the cuts that an earlier build made within the key groups of a join's stage, or in a partition that must stay whole, once every range has an owner. */
     Optional<Proposal.Change> alignKeyGroups() {
         if (candidates.hasOrphans() || !cutsKeyGroups()) {
             return Optional.empty();
@@ -251,10 +253,12 @@ final class Proposer {
 
     boolean cutsKeyGroups() {
         return state.epochStates().stream()
-                .anyMatch(epochState -> epochState.isCurrent()
-                        && KeyGroups.isCutBy(epochState.range().slice())
-                        && state.layout()
-                                .keepsKeyGroupsWhole(job, epochState.range().partition()));
+                .filter(EpochState::isCurrent)
+                .map(EpochState::range)
+                .anyMatch(range -> staysWhole(range.partition())
+                        ? !range.slice().equals(Slice.ALL)
+                        : KeyGroups.isCutBy(range.slice())
+                                && state.layout().keepsKeyGroupsWhole(job, range.partition()));
     }
 
     private Proposal rescale(int wanted) {
@@ -323,12 +327,18 @@ final class Proposer {
     private Proposal split(Optional<String> name) {
         List<Holding> current = holdings.withRecentLoad();
         Optional<Holding> chosen = current.stream()
-                .filter(holding -> name.map(holding.range().toString()::equals).orElse(true))
+                .filter(holding -> name.map(holding.range().toString()::equals)
+                        .orElseGet(() -> !staysWhole(holding.range().partition())))
                 .max(Comparator.comparingLong(Holding::totalLoad));
         if (chosen.isEmpty()) {
             return new Proposal.Impossible("no range is called " + name.orElse("") + "; the status lists them");
         }
         Range range = chosen.get().range();
+        if (staysWhole(range.partition())) {
+            return new Proposal.Impossible(
+                    "range " + range + " cannot be split, since two spellings of a key could then change places."
+                            + " Split a range of the next stage, which has the state");
+        }
         List<Term> workers = candidates.goingOnWithout(Set.of());
         List<Placement> layout;
         try {
@@ -424,6 +434,12 @@ final class Proposer {
     }
 
     private List<Placement> grained(List<Placement> layout) {
-        return KeyGroupAlignment.of(layout, partition -> state.layout().keepsKeyGroupsWhole(job, partition));
+        return KeyGroupAlignment.of(
+                WholePartitions.of(layout, this::staysWhole),
+                partition -> state.layout().keepsKeyGroupsWhole(job, partition));
+    }
+
+    private boolean staysWhole(int partition) {
+        return state.layout().staysWhole(job, partition);
     }
 }

@@ -188,8 +188,10 @@ public final class Restoration {
             LeaderContext context, Origin origin, Savepoint savepoint, JobTopology found, List<Checkpoint> parts) {
         JobTopology layout = TurnStages.noteIn(found, parts);
         List<Checkpoint> starts = new ArrayList<>();
-        for (Checkpoint part :
-                cutBetweenGrains(parts, partition -> layout.keepsKeyGroupsWhole(context.job(), partition))) {
+        for (Checkpoint part : cutBetweenGrains(
+                parts,
+                partition -> layout.keepsKeyGroupsWhole(context.job(), partition),
+                partition -> layout.staysWhole(context.job(), partition))) {
             Checkpoint placed = layout.preloadOf(part.range().partition())
                     .map(preload -> part.withOffsets(_ -> preload.startOffset()))
                     .orElse(part);
@@ -227,8 +229,8 @@ public final class Restoration {
         }
     }
 
-    /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. */
-    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, IntPredicate hasTimers) {
+    /** A stage that had no timers may have been cut anywhere. If it now has them, such a partition starts as one range. So does one that must stay whole. */
+    static List<Checkpoint> cutBetweenGrains(List<Checkpoint> parts, IntPredicate hasTimers, IntPredicate staysWhole) {
         List<Checkpoint> cut = new ArrayList<>();
         parts.stream()
                 .collect(Collectors.groupingBy(part -> part.range().partition(), TreeMap::new, Collectors.toList()))
@@ -236,7 +238,7 @@ public final class Restoration {
                     boolean cutsAGrain = own.stream()
                             .map(part -> part.range().slice().from())
                             .anyMatch(bound -> KeyGroups.nearestBound(bound) != bound);
-                    if (cutsAGrain && hasTimers.test(partition)) {
+                    if ((cutsAGrain && hasTimers.test(partition)) || (own.size() > 1 && staysWhole.test(partition))) {
                         cut.add(Checkpoint.inherit(own.getFirst().epoch(), Range.whole(partition), own));
                     } else {
                         cut.addAll(own);

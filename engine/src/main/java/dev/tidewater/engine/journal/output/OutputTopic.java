@@ -71,7 +71,7 @@ public final class OutputTopic {
     }
 
     void setMaxMessageBytes(int bytes) {
-        maxMessageBytes = Math.min(bytes, Topics.MAX_JOB_BATCH_BYTES);
+        maxMessageBytes = Math.min(bytes, internal ? Topics.MAX_INTERNAL_BATCH_BYTES : Topics.MAX_JOB_BATCH_BYTES);
         maxRecordBytes =
                 Math.max(0, OutputLimits.recordBytesWithin(maxMessageBytes) - (hasIds ? ResultIds.MAX_BYTES : 0));
     }

@@ -8,6 +8,8 @@ import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.journal.output.ResultIds;
 import dev.tidewater.engine.port.OutputRecords;
 import dev.tidewater.engine.protocol.OutputLimits;
+import dev.tidewater.engine.protocol.Topics;
+import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.OutputBytes;
 import dev.tidewater.engine.worker.state.Unencoded;
 import java.util.ArrayList;
@@ -21,6 +23,15 @@ final class Emissions {
     interface Envelopes {
         /** @param output its place among the job's */
         byte[] around(byte[] value, int output);
+    }
+
+    /** A topic between stages has no room for a record that is within the job's limits. That is no fault of the event. */
+    static final class NoRoomException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        NoRoomException(String message) {
+            super(message);
+        }
     }
 
     private final Stage<?, ?> stage;
@@ -77,22 +88,21 @@ final class Emissions {
             keep(new Emitted.LateUpsert(index, late), late.mostBytes() + ResultIds.bytesIn(output));
         } else {
             byte[] encoded = OutputBytes.ofValue(output, value);
+            requireWithinLimit(
+                    output,
+                    (long) keyBytes.length + encoded.length + (output.isInternal() ? Envelope.HEADER_BYTES : 0));
             byte[] valueBytes = output.isInternal() ? envelopes.around(encoded, index) : encoded;
             int bytes = keyBytes.length + valueBytes.length;
-            if (bytes > maxBytes) {
-                throw tooLarge(output, bytes, maxBytes);
-            }
+            requireRoom(output, bytes, maxBytes);
             keep(new Emitted.Encoded(index, keyBytes, valueBytes), bytes + ResultIds.bytesIn(output));
         }
     }
 
     void addWhole(Output<?, ?> output, OutputRecords.Entry entry) {
         int index = placeOf(output);
-        int maxBytes = maxRecordBytes.applyAsInt(index);
         long bytes = entry.bytes();
-        if (bytes > maxBytes) {
-            throw tooLarge(output, bytes, maxBytes);
-        }
+        requireWithinLimit(output, bytes);
+        requireRoom(output, bytes, maxRecordBytes.applyAsInt(index));
         keep(new Emitted.Whole(index, entry), (int) bytes + ResultIds.bytesIn(output));
     }
 
@@ -106,17 +116,34 @@ final class Emissions {
         return outputPlaces[place];
     }
 
-    /** A record that no setting would let pass is a bad one between stages or for a huge key, since any sender can cause it. */
-    private RuntimeException tooLarge(Output<?, ?> output, long bytes, int maxBytes) {
-        String what = "a record of " + bytes + " bytes is too large for " + output.topic();
-        if (bytes <= OutputLimits.MAX_RECORD_BYTES) {
-            return new IllegalArgumentException(
-                    what + ", whose max.message.bytes leaves room for " + maxBytes + "; raise that setting");
+    /**
+     * A record that no setting would let pass is a bad one between stages or for a huge key, since any sender can cause it.
+     *
+     * @param bytes without the part of the envelope that depends on timing
+     */
+    private void requireWithinLimit(Output<?, ?> output, long bytes) {
+        int limit = stage.isFront() ? OutputLimits.MAX_REKEYED_BYTES : OutputLimits.MAX_RECORD_BYTES;
+        if (bytes > limit) {
+            String why = tooLarge(output, bytes) + ": no " + (stage.isFront() ? "re-keyed" : "output")
+                    + " record may have more than " + limit;
+            throw output.isInternal() || hasHugeKey.getAsBoolean()
+                    ? new BadRecordException(why)
+                    : new IllegalArgumentException(why);
         }
-        String why = what + ": no output record may have more than " + OutputLimits.MAX_RECORD_BYTES;
-        return output.isInternal() || hasHugeKey.getAsBoolean()
-                ? new BadRecordException(why)
-                : new IllegalArgumentException(why);
+    }
+
+    private static void requireRoom(Output<?, ?> output, long bytes, int maxBytes) {
+        if (bytes > maxBytes) {
+            String why = tooLarge(output, bytes) + ", whose max.message.bytes leaves room for " + maxBytes
+                    + "; raise that setting";
+            throw output.isInternal()
+                    ? new NoRoomException(why + " to " + Topics.MAX_INTERNAL_BATCH_BYTES)
+                    : new IllegalArgumentException(why);
+        }
+    }
+
+    private static String tooLarge(Output<?, ?> output, long bytes) {
+        return "a record of " + bytes + " bytes is too large for " + output.topic();
     }
 
     private void keep(Emitted record, int bytes) {

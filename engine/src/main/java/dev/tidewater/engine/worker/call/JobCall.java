@@ -469,8 +469,12 @@ public final class JobCall<K, V>
         if (output.hasEventTime()) {
             emissions.addWhole(output, WholeRecords.encode(output, key, value, timestampMillis, layout.keySpelling()));
         } else {
-            // Unencoded values are counted at their most, so only the first few are left so.
-            emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MAX_EVENT_BYTES);
+            try {
+                // Unencoded values are counted at their most, so only the first few are left so.
+                emissions.add(output, key, value, keyIsHot && emissions.bytes() < Settings.MAX_EVENT_BYTES);
+            } catch (Emissions.NoRoomException e) {
+                refuse(e);
+            }
         }
         limitEmissions();
         requireWholeKey(output, key);

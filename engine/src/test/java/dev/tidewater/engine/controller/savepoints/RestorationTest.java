@@ -22,7 +22,7 @@ class RestorationTest {
 
     @Test
     void aPartitionThatGainsTimersIsJoinedIfItCutsAGrainAndEachKeyKeepsItsOffset() {
-        List<Checkpoint> starts = Restoration.cutBetweenGrains(PARTS, layout(true)::hasTimers);
+        List<Checkpoint> starts = Restoration.cutBetweenGrains(PARTS, layout(true)::hasTimers, _ -> false);
 
         assertThat(starts.getFirst().range()).isEqualTo(Range.whole(0));
         assertThat(starts.getFirst().offsetOf(ODD - 1)).isEqualTo(70);
@@ -32,8 +32,18 @@ class RestorationTest {
 
     @Test
     void withoutTimersTheCutsStay() {
-        assertThat(Restoration.cutBetweenGrains(PARTS, layout(false)::hasTimers))
+        assertThat(Restoration.cutBetweenGrains(PARTS, layout(false)::hasTimers, _ -> false))
                 .isEqualTo(PARTS);
+    }
+
+    @Test
+    void aPartitionThatMustStayWholeIsJoinedWhereverItWasCut() {
+        List<Checkpoint> starts = Restoration.cutBetweenGrains(PARTS, _ -> false, partition -> partition == 1);
+
+        assertThat(starts).hasSize(3).startsWith(PARTS.get(0), PARTS.get(1));
+        assertThat(starts.getLast().range()).isEqualTo(Range.whole(1));
+        assertThat(starts.getLast().offsetOf(HALF - 1)).isEqualTo(9);
+        assertThat(starts.getLast().offsetOf(HALF)).isEqualTo(8);
     }
 
     private static JobTopology layout(boolean timers) {

@@ -14,6 +14,7 @@ import dev.tidewater.engine.port.Backoff;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.port.Network;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.TopicUse;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.engine.protocol.Topics;
@@ -122,6 +123,9 @@ public final class Cluster {
         job.broadcastTables().forEach(table -> kafka.grow(table.topic(), 1));
         TOPICS.outputsOf(KeyLayouts.OF_NEW_JOB.applyTo(job, List.of()))
                 .forEach(topic -> kafka.grow(topic, scenario.outputPartitions()));
+        TOPICS.outputsOf(KeyLayouts.OF_NEW_JOB.applyTo(job, List.of())).stream()
+                .filter(topic -> TOPICS.useOf(topic) == TopicUse.BETWEEN_STAGES)
+                .forEach(topic -> kafka.setMaxMessageBytes(topic, Topics.MAX_INTERNAL_BATCH_BYTES));
         if (scenario.outputClockLagMillis() > 0) {
             job.outputTopics().stream()
                     .flatMap(topic -> kafka.partitions(topic).stream())
