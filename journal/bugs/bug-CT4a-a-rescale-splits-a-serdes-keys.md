@@ -12,6 +12,8 @@ A front writes each key again with the job's serializer, and that map's order di
 Only the serializer could give such a key fixed bytes, and the job cannot change that, so the key waits. `UnstableOrders` looks in a key for the JDK's shuffled collections and for hash tables of enums.
 It objects only if one is out of order, and the bytes have its elements' words in that very order.
 
+The first version also stopped broadcast tables with such keys. They store none and were right, so `TableKeys` passes them.
+
 | option | verdict |
 | --- | --- |
 | Give every serde's stage the checked layout | It blocks every sender that spells a key otherwise, which re-keying gets right today. |
@@ -20,7 +22,7 @@ It objects only if one is out of order, and the bytes have its elements' words i
 | Look for the order in the bytes | Chosen. |
 
 ## What it costs
-Each key of a serde is walked by reflection when it is encoded. Nothing was timed. A serializer that sorts can be taken for one that does not, if a key's other text repeats the elements in the shuffled order. A `TreeMap` then gives the same bytes, and passes.
+Each key of a serde is walked by reflection when it is encoded. Nothing was timed. A re-keyed stage waits even if its function keeps no state, since a front cannot know that. A serializer that sorts can be taken for one that does not, if a key's other text repeats the elements in the shuffled order. A `TreeMap` then gives the same bytes, and passes.
 
 ## Test
-`SerdeKeysTest`.
+`SerdeKeysTest` and `ShuffledSerdeKeysTest`.

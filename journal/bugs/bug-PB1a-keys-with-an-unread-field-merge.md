@@ -20,6 +20,8 @@ The same bytes may mean one key or two, so the record waits, as with Protobuf ([
 | Record new stages in the topology | Savepoints, exports and changes of the graph would each have to carry it. |
 | A stage waits if all its writers could check | Chosen. The writers are carried everywhere already, and a worker is told in its `Trust`. |
 
+A broadcast table merged its rows in the same way. `TableKeys` makes such a row unreadable, and the lookups wait as they do for any other.
+
 Avro has no annotation. A schema that the author hands to `fingerprinted` or `registered` counts as that word, so only one that comes from a registry unasked can wait.
 
 A stage that has ever run without the check goes on, and reports `key-field-unread`. An older build skips both new fields and goes on too, so no feature level is needed.

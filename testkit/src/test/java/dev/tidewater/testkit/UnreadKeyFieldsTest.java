@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -22,6 +23,7 @@ import dev.tidewater.codecs.RegistryCodec;
 import dev.tidewater.codecs.SchemaRegistry;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,6 +116,27 @@ class UnreadKeyFieldsTest {
         });
 
         assertWaits(() -> send(harness, NORTH, 100));
+    }
+
+    @Test
+    void aLookupWaitsWhileABroadcastTableHasSuchARowOrTombstone() {
+        BroadcastTable<Id, Long> prices = new BroadcastTable<>("prices", IDS, Codecs.LONG);
+        for (Long change : Arrays.asList(5L, null)) {
+            JobHarness harness = JobHarness.start(() -> Job.reading("in", Codecs.STRING, Codecs.LONG)
+                    .readingBroadcast(prices)
+                    .writing(TOTALS)
+                    .process((key, id, context) -> context.emit(
+                            TOTALS, key, context.rows(prices).get(new Id(id)).orElse(0L))));
+            Input<String, Long> rows = harness.input("prices", Codecs.STRING, Codecs.LONG);
+            rows.send("{\"id\": 7}", 100L);
+            send(harness, "order", 7);
+            assertThat(totalsIn(harness)).containsExactly(100L);
+
+            assertWaits(() -> {
+                rows.send(SOUTH, change);
+                send(harness, "order", 7);
+            });
+        }
     }
 
     @Test

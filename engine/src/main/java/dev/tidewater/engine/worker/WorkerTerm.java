@@ -177,12 +177,13 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         inputs.hideDeletedRowsFrom(stage -> job.stages().get(stage).needsOnlyLatestRows());
         inputs.guardBacklogsOf(stage -> job.stages().get(stage).needsWholeBacklog());
         inputs.followGrowthOf(stage -> inputs.layout().canFollowGrowth(job, stage), link::reportSoon);
-        BroadcastCopies broadcasts = new BroadcastCopies(job, ports, clock, this::wake);
+        Trust trust = first.trust().orElse(Trust.USUAL);
+        BroadcastCopies broadcasts = new BroadcastCopies(job, trust, ports, clock, this::wake);
         InputOrder order = InputOrder.of(ports, topics, job, layout.instance(), this::wake);
         Stages stages = new Stages(
                 job,
                 code,
-                first.trust().orElse(Trust.USUAL),
+                trust,
                 layout,
                 ports.loop(),
                 termContext.memory(),

@@ -1,51 +1,77 @@
 package dev.tidewater.engine.storage.schema;
 
+import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Which stages wait at a key that has an {@linkplain Codec#unreadFieldIn unread field}. Those that have run without that check go on, since
- * they have merged such keys all along. So each version of the code records the stages whose codecs can tell.
+ * they have merged such keys all along. So each version of the code records where its codecs can tell: in a stage's input, by the stage's
+ * name, or in {@linkplain #placeOf one of its broadcast tables}.
  */
 public final class KeyFieldChecks {
+    private static final String READS = " reads ";
+    private static final int MAX_NAME_CHARS = 100;
+
     private KeyFieldChecks() {}
 
-    /** A job brings its own codecs, which may be of a release that could not. */
     public static boolean arePossibleIn(Stage<?, ?> stage) {
-        try {
-            return !stage.isInternal()
-                    && !stage.keyCodec()
-                            .getClass()
-                            .getMethod("unreadFieldIn", byte[].class, int.class, int.class)
-                            .isDefault();
-        } catch (NoSuchMethodException e) {
-            throw new AssertionError(e);
-        }
+        return !stage.isInternal() && canTell(stage.keyCodec());
     }
 
-    /** The stages that all this code has checked since they began. */
+    public static String placeOf(Stage<?, ?> stage, BroadcastTable<?, ?> table) {
+        return stage.name() + READS + table.topic();
+    }
+
+    /** The places that all this code has checked since they began. */
     public static List<String> keptBy(JobSchema code, List<JobSchema> writers) {
         return code.keyFieldChecks().stream()
-                .filter(stage -> writers.stream()
-                        .allMatch(writer -> writer.keyFieldChecks().contains(stage)))
+                .filter(place -> writers.stream()
+                        .allMatch(writer -> writer.keyFieldChecks().contains(place)))
                 .toList();
+    }
+
+    /** Follows "its key has". */
+    public static String describe(String field, boolean waits) {
+        return ("the field '%s', which the job's type lacks, so keys that differ only in it %s taken for one."
+                        + " If that is right, upgrade to code that names it in @JsonIgnoreProperties, or for Avro gives its sender's schema to fingerprinted(...)."
+                        + " If not, declare it in the key's type")
+                .formatted(field.substring(0, Math.min(field.length(), MAX_NAME_CHARS)), waits ? "would be" : "are");
     }
 
     static List<String> in(Job job) {
-        return job.stages().stream()
-                .filter(KeyFieldChecks::arePossibleIn)
-                .map(Stage::name)
-                .toList();
+        List<String> places = new ArrayList<>();
+        for (Stage<?, ?> stage : job.stages()) {
+            if (arePossibleIn(stage)) {
+                places.add(stage.name());
+            }
+            stage.broadcastTables().stream()
+                    .filter(table -> canTell(table.keyCodec()))
+                    .forEach(table -> places.add(placeOf(stage, table)));
+        }
+        return List.copyOf(places);
     }
 
     /** A stage that a change of the graph adds has merged nothing. */
     static List<String> carriedOver(JobSchema writer, JobSchema heir) {
-        return heir.stageNames().stream()
-                .filter(stage -> (writer.stageNamed(stage).isPresent() ? writer : heir)
-                        .keyFieldChecks()
-                        .contains(stage))
+        return heir.keyFieldChecks().stream()
+                .filter(place -> writer.keyFieldChecks().contains(place)
+                        || writer.stageNames().stream()
+                                .noneMatch(stage -> place.equals(stage) || place.startsWith(stage + READS)))
                 .toList();
+    }
+
+    /** A job brings its own codecs, which may be of a release that could not. */
+    private static boolean canTell(Codec<?> keys) {
+        try {
+            return !keys.getClass()
+                    .getMethod("unreadFieldIn", byte[].class, int.class, int.class)
+                    .isDefault();
+        } catch (NoSuchMethodException e) {
+            throw new AssertionError(e);
+        }
     }
 }

@@ -4,11 +4,15 @@ import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.protocol.problem.InputProblem;
 import dev.tidewater.engine.protocol.problem.Problem;
+import dev.tidewater.engine.storage.schema.KeyFieldChecks;
+import dev.tidewater.engine.storage.schema.Trust;
 import dev.tidewater.engine.time.JobClock;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -17,17 +21,30 @@ import org.jspecify.annotations.Nullable;
 /** One term's copies of all the job's broadcast tables. A spare keeps them too, so that a move does not wait for a load. */
 public final class BroadcastCopies {
     private final Map<BroadcastTable<?, ?>, TableCopy<?, ?>> copies = new LinkedHashMap<>();
+    private final Map<String, Problem> unreadFields = new TreeMap<>();
     private final Job job;
 
     /** @param wake is run when a range that waits may go on */
-    public BroadcastCopies(Job job, Ports ports, JobClock clock, Runnable wake) {
+    public BroadcastCopies(Job job, Trust trust, Ports ports, JobClock clock, Runnable wake) {
         this.job = job;
         for (BroadcastTable<?, ?> table : job.broadcastTables()) {
             boolean isShownToDryCalls = job.stages().stream()
                     .anyMatch(stage ->
                             showsDryCalls(stage) && stage.broadcastTables().contains(table));
-            copies.put(table, new TableCopy<>(table, isShownToDryCalls, ports, clock, wake));
+            copies.put(table, new TableCopy<>(withCheckedKeys(table, trust), isShownToDryCalls, ports, clock, wake));
         }
+    }
+
+    private <K, V> BroadcastTable<K, V> withCheckedKeys(BroadcastTable<K, V> table, Trust trust) {
+        boolean waits = job.stages().stream()
+                .filter(stage -> stage.broadcastTables().contains(table))
+                .allMatch(stage -> trust.keyFieldChecks().contains(KeyFieldChecks.placeOf(stage, table)));
+        Consumer<String> onMerged = field -> unreadFields.computeIfAbsent(
+                table.topic(),
+                topic -> InputProblem.KEY_FIELD_UNREAD.of(
+                        topic, "keys of " + topic + " have " + KeyFieldChecks.describe(field, false)));
+        return new BroadcastTable<>(
+                table.topic(), new TableKeys<>(table.keyCodec(), waits, onMerged), table.valueCodec());
     }
 
     public void start() {
@@ -86,6 +103,7 @@ public final class BroadcastCopies {
     }
 
     public List<Problem> problems() {
-        return copies.values().stream().flatMap(TableCopy::problems).toList();
+        return Stream.concat(copies.values().stream().flatMap(TableCopy::problems), unreadFields.values().stream())
+                .toList();
     }
 }

@@ -15,8 +15,6 @@ import java.util.Optional;
  * that has always done that goes on, and reports the field. See {@link KeyFieldChecks}.
  */
 public final class UnreadKeyFields {
-    private static final int MAX_NAME_CHARS = 100;
-
     private final Stage<?, ?> stage;
     private final boolean isPossible;
     private final boolean waits;
@@ -61,9 +59,6 @@ public final class UnreadKeyFields {
     }
 
     private String describe(String field) {
-        return ("the field '%s', which the job's type lacks, so keys that differ only in it %s taken for one."
-                        + " If that is right, upgrade to code that names it in @JsonIgnoreProperties, or for Avro gives its sender's schema to fingerprinted(...)."
-                        + " If not, declare it in the key's type, and start a new job, since stored keys cannot gain a field")
-                .formatted(field.substring(0, Math.min(field.length(), MAX_NAME_CHARS)), waits ? "would be" : "are");
+        return KeyFieldChecks.describe(field, waits) + ", and start a new job, since stored keys cannot gain a field";
     }
 }
