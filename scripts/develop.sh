@@ -36,6 +36,8 @@ run_tests() {
     esac
   fi
   [ $# = 0 ] || locked fetch_old_kafka
+  # Now, since the lock names a process id, and so would not keep apart tests that have namespaces of their own.
+  (TIDEWATER_NO_BUILD=1 find_lib)
   local target=$home/verify/target
   # shellcheck disable=SC2046 # the options are split into words on purpose
   exec "$JAVA_HOME/bin/java" $(options_of command) -Dtidewater.home="$home" -cp "$target/test-classes:$(cat "$target/classpath.txt")" \

@@ -9,12 +9,14 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -33,10 +35,14 @@ class PlantedBugsIT {
     /** Most hunts are over within these, before the optimising compiler would have paid for itself. The rest get it. */
     private static final int FIRST_SEEDS = 100;
 
-    private static final int PATIENCE_MINUTES = 20;
-    private static final int CORES = Runtime.getRuntime().availableProcessors();
+    /** A bug that needs more may be missed when an edit redraws the seeds, so it should get a scripted test. */
+    private static final int COMFORTABLE_SEEDS = MAX_SEEDS / 2;
+
+    /** Processor time, for each thread of a JVM's work, so that a crowded machine is given as much as an idle one. */
+    private static final Duration PATIENCE = Duration.ofMinutes(20);
+
     /** A few bugs take most of the time, so each hunt has several threads. */
-    private static final int THREADS_PER_HUNT = Math.min(CORES, 4);
+    private static final int THREADS_PER_HUNT = Math.min(Runtime.getRuntime().availableProcessors(), 4);
 
     private static final List<String> QUICK_TO_START =
             List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx512m");
@@ -48,8 +54,19 @@ class PlantedBugsIT {
 
     private static final Path HOME = Path.of(System.getProperty("tidewater.home"));
 
+    private final ThreadPoolExecutor hunts =
+            new ThreadPoolExecutor(huntsThatFit(), Integer.MAX_VALUE, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>()) {
+                /** The runner gives this JVM more cores as other tests end. */
+                @Override
+                protected void beforeExecute(Thread thread, Runnable hunt) {
+                    setCorePoolSize(huntsThatFit());
+                }
+            };
+
     /** Planting a bug, starting a JVM and a scripted test each use one thread, so a hunt has two cores on average. */
-    private final ExecutorService hunts = Executors.newFixedThreadPool(Math.ceilDiv(CORES, 2));
+    private static int huntsThatFit() {
+        return Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
+    }
 
     @AfterEach
     void stopHunting() {
@@ -61,6 +78,8 @@ class PlantedBugsIT {
         Trace.silence();
         List<DynamicTest> tests = PlantedBug.all().stream()
                 .filter(bug -> bug.name().matches(System.getProperty("bugs", ".*")))
+                // A hunt can take minutes, so none should be the last to start.
+                .sorted(Comparator.comparing(PlantedBug::namesATest))
                 .map(bug -> bug.namesATest() ? startTest(bug) : startHunt(bug))
                 .toList();
         assertThat(tests).as("bugs to plant").isNotEmpty();
@@ -69,8 +88,12 @@ class PlantedBugsIT {
 
     private DynamicTest startHunt(PlantedBug bug) {
         Future<Long> seed = hunts.submit(() -> requireCaught(bug, hunt(bug)));
-        return dynamicTest(
-                bug.name(), () -> System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed.get()));
+        return dynamicTest(bug.name(), () -> {
+            System.out.printf("%-42s %-20s seed %d%n", bug.name(), bug.checker(), seed.get());
+            if (seed.get() > COMFORTABLE_SEEDS) {
+                System.out.printf("Note: %s took %d seeds, so give it a scripted test.%n", bug.name(), seed.get());
+            }
+        });
     }
 
     private DynamicTest startTest(PlantedBug bug) {
@@ -125,7 +148,7 @@ class PlantedBugsIT {
         Path output = directory.resolve("test.txt");
         List<String> jvmOptions = new ArrayList<>(QUICK_TO_START);
         jvmOptions.addAll(List.of("-ea", "-Dtidewater.home=" + HOME));
-        runJava(directory, jvmOptions, ScriptedTestRun.commandFor(bug.checker()), output);
+        runJava(directory, jvmOptions, ScriptedTestRun.commandFor(bug.checker()), output, PATIENCE);
         return new ScriptedTestRun(Files.readString(output));
     }
 
@@ -148,12 +171,12 @@ class PlantedBugsIT {
                 String.valueOf(from),
                 String.valueOf(seeds),
                 String.valueOf(THREADS_PER_HUNT));
-        runJava(directory, jvmOptions, program, output);
+        runJava(directory, jvmOptions, program, output, PATIENCE.multipliedBy(THREADS_PER_HUNT));
         return Files.readAllLines(output);
     }
 
     /** @param directory goes first on the class path */
-    private static void runJava(Path directory, List<String> jvmOptions, List<String> program, Path output)
+    private static void runJava(Path directory, List<String> jvmOptions, List<String> program, Path output, Duration budget)
             throws IOException, InterruptedException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -166,8 +189,8 @@ class PlantedBugsIT {
                 .redirectOutput(output.toFile())
                 .start();
         try {
-            assertThat(process.waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES))
-                    .as("the JVM that writes %s has ended", output)
+            assertThat(ProcessorTime.endsWithin(process, budget))
+                    .as("the JVM that writes %s has ended within %s of processor time", output, budget)
                     .isTrue();
         } finally {
             process.destroyForcibly();

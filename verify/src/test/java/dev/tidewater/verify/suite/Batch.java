@@ -8,26 +8,33 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** Test classes that share a JVM: a module's unit tests, some of the simulator's scripts, or one class of any other kind. */
-record Batch(String name, Kind kind, Path module, List<String> classes) {
+/**
+ * Test classes that share a JVM: a module's quick or slow unit tests, some of the simulator's scripts, or one class of any other kind.
+ *
+ * @param source the text of those classes, which tells what they need
+ */
+record Batch(String name, Kind kind, Path module, List<String> classes, String source) {
     /** The build leaves this in each module. */
     private static final String LIBRARIES = "target/test-classpath.txt";
 
     /** Enough to be worth a JVM's warming up, and few enough that no batch is the last to end by far. */
     private static final int SCRIPTS_PER_BATCH = 12;
 
-    /** In the order in which they start, so that the quick ones answer first. */
+    /** In the order in which a small machine runs them, so that the quick ones answer first. */
     enum Kind {
         UNIT,
         /** A run of the simulator on one thread. Its time is simulated, so it can wait for a core. */
         SCRIPT,
         /** Named {@code *IT}. It starts processes, and may depend on their getting a core when they need one. */
         PROCESSES,
-        /** It asks how many cores there are, and keeps them all busy with the simulator, so it can wait for them. */
+        /** It keeps several cores busy with the simulator or with Spin, and can wait for them. */
         SEARCH;
 
         static Kind of(String className, String source) {
@@ -35,7 +42,7 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
                 return SEARCH;
             }
             if (className.endsWith("IT")) {
-                return PROCESSES;
+                return className.contains(".verify.model.") ? SEARCH : PROCESSES;
             }
             return className.contains(".verify.sim.") ? SCRIPT : UNIT;
         }
@@ -45,8 +52,7 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
     static List<Batch> findAll(Path home, BiPredicate<Kind, String> wanted) throws IOException {
         List<Batch> batches = new ArrayList<>();
         try (Stream<Path> children = Files.list(home)) {
-            // Backwards, since verify and node have the longest tests, which should not be the last to start.
-            for (Path module : children.sorted(Comparator.reverseOrder()).toList()) {
+            for (Path module : children.sorted().toList()) {
                 if (Files.isDirectory(module.resolve("src/test/java"))) {
                     batches.addAll(findIn(module, wanted));
                 }
@@ -59,43 +65,76 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
     private static List<Batch> findIn(Path module, BiPredicate<Kind, String> wanted) throws IOException {
         Path sources = module.resolve("src/test/java");
         List<Batch> batches = new ArrayList<>();
-        List<String> unitTests = new ArrayList<>();
-        List<String> scripts = new ArrayList<>();
+        Map<String, List<TestClass>> unitTests = new TreeMap<>();
+        List<TestClass> scripts = new ArrayList<>();
         try (Stream<Path> files = Files.walk(sources)) {
             for (Path file : files.filter(Batch::isTest).sorted().toList()) {
                 String path = sources.relativize(file).toString();
                 String className = path.replaceFirst("\\.java$", "").replace(File.separatorChar, '.');
-                Kind kind = Kind.of(className, Files.readString(file));
+                TestClass test = new TestClass(className, Files.readString(file));
+                Kind kind = Kind.of(className, test.source());
                 if (!wanted.test(kind, className)) {
                     continue;
                 }
+                // The quick tests share their JVMs with no others, so they run the same way in both tiers.
+                boolean isQuick = QuickTests.include(kind, className);
                 if (kind == Kind.UNIT) {
-                    unitTests.add(className);
-                } else if (kind == Kind.SCRIPT) {
-                    scripts.add(className);
+                    unitTests
+                            .computeIfAbsent(isQuick ? "unit" : "slow-unit", _ -> new ArrayList<>())
+                            .add(test);
+                } else if (kind == Kind.SCRIPT && !isQuick) {
+                    scripts.add(test);
                 } else {
-                    String name = module.getFileName() + className.substring(className.lastIndexOf('.'));
-                    batches.add(new Batch(name, kind, module, List.of(className)));
+                    batches.add(of(module, className.substring(className.lastIndexOf('.') + 1), kind, List.of(test)));
                 }
             }
         }
-        if (!unitTests.isEmpty()) {
-            batches.add(new Batch(module.getFileName() + ".unit", Kind.UNIT, module, unitTests));
-        }
+        unitTests.forEach((name, tests) -> batches.add(of(module, name, Kind.UNIT, tests)));
         int number = 1;
-        for (List<String> some : scripts.stream()
+        for (List<TestClass> some : scripts.stream()
                 .gather(Gatherers.windowFixed(SCRIPTS_PER_BATCH))
                 .toList()) {
-            batches.add(new Batch(module.getFileName() + ".scripts-" + number++, Kind.SCRIPT, module, some));
+            batches.add(of(module, "scripts-" + number++, Kind.SCRIPT, some));
         }
         return batches;
+    }
+
+    private record TestClass(String name, String source) {}
+
+    private static Batch of(Path module, String name, Kind kind, List<TestClass> tests) {
+        return new Batch(
+                module.getFileName() + "." + name,
+                kind,
+                module,
+                tests.stream().map(TestClass::name).toList(),
+                tests.stream().map(TestClass::source).collect(Collectors.joining()));
     }
 
     private static boolean isTest(Path file) {
         return file.getFileName().toString().matches(".*(Test|IT)\\.java");
     }
 
-    /** Whether it runs {@code tidewater chaos}, whose ten JVMs need six cores to catch up after a storm. */
+    /** Whether it runs in real time, so that a neighbour on its cores could change its verdict. */
+    boolean needsALane() {
+        return kind == Kind.UNIT || kind == Kind.PROCESSES;
+    }
+
+    /** Whether it runs Maven, which may need the machine's network. */
+    boolean downloads() {
+        return kind == Kind.PROCESSES && source.contains("\"mvn\"");
+    }
+
+    /** Whether each test builds on the one before, so that after a failure the rest would only wait out their timeouts. */
+    boolean isOrdered() {
+        return kind == Kind.PROCESSES && source.contains("@TestMethodOrder");
+    }
+
+    /** Whether it notices when it is given more cores. Other searches count theirs once. */
+    boolean followsItsCores() {
+        return classes.getFirst().endsWith(".PlantedBugsIT");
+    }
+
+    /** Whether it runs {@code tidewater chaos}. */
     boolean isChaos() {
         return kind == Kind.PROCESSES && classes.getFirst().contains(".verify.chaos.");
     }
@@ -118,10 +157,18 @@ record Batch(String name, Kind kind, Path module, List<String> classes) {
         command.addAll(List.of("org.junit.platform.console.ConsoleLauncher", "execute", "--fail-if-no-tests"));
         command.addAll(List.of("--disable-banner", "--disable-ansi-colors", "--details-theme=ascii"));
         command.add("--include-classname=.*");
+        if (isOrdered()) {
+            command.add("--fail-fast");
+        }
         classes.forEach(className -> command.add("--select-class=" + className));
         ProcessBuilder builder = new ProcessBuilder(command).directory(module.toFile());
         builder.environment().put("TIDEWATER_NO_BUILD", "1");
         return builder;
+    }
+
+    @Override
+    public String toString() {
+        return name;
     }
 
     private static String mavenRepositoryOf(String libraries) {

@@ -2,11 +2,12 @@ package dev.tidewater.verify.suite;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What became of a batch, from the exit code and output of JUnit's console launcher.
  *
- * @param remarks why tests were skipped, and how they failed
+ * @param remarks why tests were skipped, how they failed, and any line that they began with {@code Note:}
  */
 record Outcome(int passed, int failed, int skipped, List<String> remarks) {
     private static final int MAX_FAILURE_LINES = 60;
@@ -16,10 +17,15 @@ record Outcome(int passed, int failed, int skipped, List<String> remarks) {
         int skipped = count(output, "(?:tests|containers) (?:skipped|aborted)");
         // A JVM that ends before JUnit's summary has failed, even if it ends with 0.
         if (exitCode == 0 && passed + skipped > 0) {
-            return new Outcome(passed, 0, skipped, reasonsToSkip(output));
+            return new Outcome(passed, 0, skipped, withNotes(output, reasonsToSkip(output)));
         }
         int failed = Math.max(1, count(output, "(?:tests|containers) failed"));
-        return new Outcome(passed, failed, skipped, failures(output));
+        return new Outcome(passed, failed, skipped, withNotes(output, failures(output)));
+    }
+
+    private static List<String> withNotes(String output, List<String> remarks) {
+        return Stream.concat(output.lines().filter(line -> line.startsWith("Note: ")), remarks.stream())
+                .toList();
     }
 
     private static int count(String output, String what) {

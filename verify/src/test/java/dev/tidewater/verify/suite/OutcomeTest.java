@@ -34,6 +34,13 @@ class OutcomeTest {
     }
 
     @Test
+    void aNoteIsShownThoughAllPassed() {
+        assertThat(Outcome.of(0, "chatter\nNote: rare\n[         4 tests successful      ]")
+                        .remarks())
+                .containsExactly("Note: rare");
+    }
+
+    @Test
     void aJvmThatEndsEarlyHasFailedWhateverItsExitCode() {
         assertThat(Outcome.of(0, "half way").failed()).isOne();
         assertThat(Outcome.of(137, "half way").remarks()).containsExactly("half way");

@@ -23,8 +23,7 @@ final class Scratch {
         return "-Djava.io.tmpdir=" + directory;
     }
 
-    /** A local cluster outlives whoever started it, so ending our descendants is not enough. */
-    void stopEverything() {
+    void stopDescendants() {
         List<ProcessHandle> descendants = ProcessHandle.current().descendants().toList();
         descendants.forEach(ProcessHandle::destroy);
         for (ProcessHandle process : descendants) {
@@ -33,6 +32,10 @@ final class Scratch {
                     .join()
                     .destroyForcibly();
         }
+    }
+
+    /** A local cluster outlives whoever started it, unless it is in a namespace that ends too. */
+    void stopClusters() {
         stopClustersUnder(directory.toFile());
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.verify.suite;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidewater.verify.suite.Batch.Kind;
+import dev.tidewater.verify.suite.Schedule.Start;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
@@ -9,12 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,16 +30,14 @@ import picocli.CommandLine.Parameters;
         description = "Builds, and runs the quick tests or those that are named.",
         sortOptions = false)
 public final class Suite implements Callable<Integer> {
-    /** A cluster needs two or three, but takes more while its JVMs start, and its failure detector is watching. */
-    private static final int CORES_PER_LANE = 8;
-
-    /** They give way to the lanes, so the second takes only cores that would be idle. */
-    private static final int SEARCHES_AT_ONCE = 2;
-
     private static final long BYTES_PER_LANE = 12L << 30;
-    private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     private final Path home = Path.of(System.getProperty("tidewater.home"));
+    private final Path logs = home.resolve(".run/tests");
+    private final Isolation isolation = Isolation.ofThisMachine();
+    private final Map<Batch, Process> running = new HashMap<>();
+    private final BlockingQueue<Batch> ended = new LinkedBlockingQueue<>();
+    private volatile boolean isStopping;
 
     @Parameters(
             paramLabel = "NAME",
@@ -46,22 +45,12 @@ public final class Suite implements Callable<Integer> {
                     + " 'unit' names those that start no cluster and search no seeds, and 'all' names every test.")
     private List<String> names = new ArrayList<>();
 
-    @Option(names = "--without-quick", description = "Leaves out the tests that run when none is named.")
-    private boolean withoutQuick;
-
     @Option(
             names = "--lanes",
             paramLabel = "N",
-            description = "How many tests run at once. With more than one, the simulator runs beside them."
-                    + " Here: ${DEFAULT-VALUE}.")
-    private int lanes = lanesThatFit();
-
-    @Option(
-            names = "--search-cores",
-            paramLabel = "N",
-            description =
-                    "The cores of each search of the simulator, when it runs beside other tests. Here: ${DEFAULT-VALUE}.")
-    private int searchCores = Math.max(1, CORES / 2);
+            description = "The most tests that run at once on cores of their own, by default as many as fit."
+                    + " With more than one, the simulator runs beside them.")
+    private int lanes = lanesThatFitInMemory();
 
     @Option(names = "-D", paramLabel = "NAME=VALUE", description = "A system property for the tests.")
     private List<String> properties = new ArrayList<>();
@@ -73,10 +62,10 @@ public final class Suite implements Callable<Integer> {
         System.exit(new CommandLine(new Suite()).execute(arguments));
     }
 
-    private static int lanesThatFit() {
+    private static int lanesThatFitInMemory() {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.clamp(memory / BYTES_PER_LANE, 1, Math.max(1, CORES / CORES_PER_LANE));
+        return Math.clamp(memory / BYTES_PER_LANE, 1, Integer.MAX_VALUE);
     }
 
     @Override
@@ -86,40 +75,20 @@ public final class Suite implements Callable<Integer> {
             System.err.println("tidewater: no test class has any of " + names + " in its name.");
             return 2;
         }
-        Files.createDirectories(logs());
-        System.out.printf("Testing on %d cores, %d at a time. Logs are in %s.%n", CORES, lanes, logs());
+        Files.createDirectories(logs);
+        System.out.printf("Testing on %s. Logs are in %s.%n", isolation, logs);
 
         Progress progress = new Progress(batches.size());
-        ExecutorService ordinary = Executors.newFixedThreadPool(lanes);
-        ExecutorService searches = lanes == 1 ? ordinary : Executors.newFixedThreadPool(SEARCHES_AT_ONCE);
-        ExecutorService scripts = lanes == 1 ? ordinary : Executors.newFixedThreadPool(lanes);
-        List<ExecutorService> executors = List.of(ordinary, searches, scripts);
         Scratch scratch = new Scratch(home.resolve("tidewater"));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            executors.forEach(ExecutorService::shutdownNow);
-            scratch.stopEverything();
-        }));
-        boolean shared = lanes > 1 && batches.stream().anyMatch(batch -> batch.kind() != Kind.SEARCH);
-        // These go first, and the searches wait for them. A low priority is not enough, since a virtual machine
-        // gets less of each core when all are busy.
-        List<Batch> chaos = shared ? batches.stream().filter(Batch::isChaos).toList() : List.of();
-        CountDownLatch chaosLeft = new CountDownLatch(chaos.size());
-        for (Batch batch :
-                Stream.concat(chaos.stream(), batches.stream()).distinct().toList()) {
-            ExecutorService executor = switch (batch.kind()) {
-                case UNIT, PROCESSES -> ordinary;
-                case SCRIPT -> scripts;
-                case SEARCH -> searches;
-            };
-            ProcessBuilder command = command(batch, scratch, shared && !executor.equals(ordinary));
-            executor.execute(() -> run(batch, command, progress, chaosLeft));
-        }
-        for (ExecutorService executor : executors) {
-            executor.shutdown();
-            while (!executor.awaitTermination(1, TimeUnit.SECONDS)) {
-                progress.breakALongSilence();
+            isStopping = true;
+            scratch.stopDescendants();
+            // The process ids that a cluster recorded in a namespace mean nothing here.
+            if (!isolation.hasNamespaces()) {
+                scratch.stopClusters();
             }
-        }
+        }));
+        run(new Schedule(isolation.cores(), lanes, batches), scratch, progress);
         if (!progress.sumUp()) {
             return 1;
         }
@@ -127,14 +96,9 @@ public final class Suite implements Callable<Integer> {
         return 0;
     }
 
-    /** CI runs the two tiers side by side, and some of their batches have the same name. */
-    private Path logs() {
-        return home.resolve(withoutQuick ? ".run/tests/long" : ".run/tests");
-    }
-
     private boolean isWanted(Kind kind, String className) {
-        if (QuickTests.include(kind, className) && (withoutQuick || names.isEmpty())) {
-            return !withoutQuick;
+        if (names.isEmpty()) {
+            return QuickTests.include(kind, className);
         }
         return names.stream().anyMatch(name -> switch (name) {
             case "all" -> true;
@@ -143,41 +107,59 @@ public final class Suite implements Callable<Integer> {
         });
     }
 
-    private void run(Batch batch, ProcessBuilder command, Progress progress, CountDownLatch chaosLeft) {
-        Path log = logs().resolve(batch.name() + ".log");
-        try {
-            if (batch.kind() == Kind.SEARCH) {
-                chaosLeft.await();
+    private void run(Schedule schedule, Scratch scratch, Progress progress) throws IOException, InterruptedException {
+        while (!schedule.isOver() && !isStopping) {
+            List<Start> starts = schedule.next();
+            running.forEach((batch, process) -> {
+                if (schedule.isSharing(batch)) {
+                    isolation.widen(process, schedule.sharedCores());
+                }
+            });
+            for (Start start : starts) {
+                progress.began(start.batch());
+                Process process = launch(start, schedule.isSharing(start.batch()), scratch);
+                running.put(start.batch(), process);
+                var _ = process.onExit().thenRun(() -> ended.add(start.batch()));
             }
-            progress.began(batch);
-            Process process = command.redirectErrorStream(true)
-                    .redirectOutput(log.toFile())
-                    .start();
-            process.getOutputStream().close();
-            int exitCode = process.waitFor();
-            progress.ended(
-                    batch, Outcome.of(exitCode, new String(Files.readAllBytes(log), StandardCharsets.UTF_8)), log);
-        } catch (IOException e) {
-            progress.ended(batch, new Outcome(0, 1, 0, List.of(e.toString())), log);
-        } catch (InterruptedException stopping) {
-            Thread.currentThread().interrupt();
-        } finally {
-            if (batch.isChaos()) {
-                chaosLeft.countDown();
+            Batch batch = awaitAnEnd(progress);
+            if (!isStopping) {
+                String output = new String(Files.readAllBytes(logOf(batch)), StandardCharsets.UTF_8);
+                progress.ended(batch, running.remove(batch).exitValue(), output);
+                schedule.ended(batch);
             }
         }
     }
 
-    private ProcessBuilder command(Batch batch, Scratch scratch, boolean givingWay) throws IOException {
+    private Batch awaitAnEnd(Progress progress) throws InterruptedException {
+        while (true) {
+            Batch batch = ended.poll(1, TimeUnit.SECONDS);
+            if (batch != null) {
+                return batch;
+            }
+            progress.breakALongSilence();
+        }
+    }
+
+    private Process launch(Start start, boolean isSharing, Scratch scratch) throws IOException {
+        Batch batch = start.batch();
         List<String> options = new ArrayList<>(List.of(scratch.jvmOption()));
         options.add("-Dtidewater.every-test=" + names.contains("all"));
         properties.forEach(property -> options.add("-D" + property));
-        if (!givingWay) {
-            return batch.command(options);
+        if (isSharing && batch.kind() == Kind.SEARCH && !batch.followsItsCores()) {
+            // It needs threads for the cores that the lanes will leave it.
+            int threads = Math.max(start.cores().size(), isolation.cores().size() / 2);
+            options.add("-XX:ActiveProcessorCount=" + threads);
         }
-        options.add("-XX:ActiveProcessorCount=" + searchCores);
         ProcessBuilder builder = batch.command(options);
-        builder.command().addAll(0, List.of("nice", "-n", "19"));
-        return builder;
+        builder.command().addAll(0, isolation.prefix(batch, start.cores(), isSharing));
+        Process process = builder.redirectErrorStream(true)
+                .redirectOutput(logOf(batch).toFile())
+                .start();
+        process.getOutputStream().close();
+        return process;
+    }
+
+    private Path logOf(Batch batch) {
+        return logs.resolve(batch.name() + ".log");
     }
 }
