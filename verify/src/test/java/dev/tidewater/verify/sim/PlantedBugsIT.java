@@ -55,7 +55,8 @@ class PlantedBugsIT {
     private static final Path HOME = Path.of(System.getProperty("tidewater.home"));
 
     private final ThreadPoolExecutor hunts =
-            new ThreadPoolExecutor(huntsThatFit(), Integer.MAX_VALUE, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>()) {
+            new ThreadPoolExecutor(
+                    huntsThatFit(), Integer.MAX_VALUE, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>()) {
                 /** The runner gives this JVM more cores as other tests end. */
                 @Override
                 protected void beforeExecute(Thread thread, Runnable hunt) {
@@ -176,7 +177,8 @@ class PlantedBugsIT {
     }
 
     /** @param directory goes first on the class path */
-    private static void runJava(Path directory, List<String> jvmOptions, List<String> program, Path output, Duration budget)
+    private static void runJava(
+            Path directory, List<String> jvmOptions, List<String> program, Path output, Duration budget)
             throws IOException, InterruptedException {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());

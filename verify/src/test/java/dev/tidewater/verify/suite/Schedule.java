@@ -61,7 +61,9 @@ final class Schedule {
     /** What is to start now. Ask again after each {@link #ended}. */
     List<Start> next() {
         if (!isDivided) {
-            return lanes.isEmpty() && !waiting.isEmpty() ? List.of(openLane(waiting.getFirst(), free.size())) : List.of();
+            return lanes.isEmpty() && !waiting.isEmpty()
+                    ? List.of(openLane(waiting.getFirst(), free.size()))
+                    : List.of();
         }
         List<Start> starts = new ArrayList<>();
         for (Batch batch : List.copyOf(waiting)) {
@@ -116,7 +118,8 @@ final class Schedule {
         if (waiting.stream().noneMatch(Batch::needsALane)) {
             return free.size();
         }
-        int unshared = free.size() + lanes.values().stream().mapToInt(List::size).sum();
+        int unshared =
+                free.size() + lanes.values().stream().mapToInt(List::size).sum();
         int needed = Math.min(mostLanes, unshared / CORES_PER_LANE) * CORES_PER_LANE;
         return Math.min(free.size(), unshared - needed);
     }
