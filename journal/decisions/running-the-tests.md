@@ -21,8 +21,8 @@ Only the last was built; the rest were judged from the times of each class.
 | JUnit's parallel mode | the same, and in one JVM |
 | **build once, then schedule JVMs of JUnit's console launcher** | it is code of our own, in `verify.suite` |
 
-## What it does
-A module's unit tests share a JVM, and each `*IT` has its own. There is one *lane* for every 8 cores and 12 GB, and a lane runs one JVM at a time.
+## The first layout
+[A later one](#cores-and-namespaces-of-their-own) replaced its lanes. A module's unit tests share a JVM, and each `*IT` has its own. There is one *lane* for every 8 cores and 12 GB, and a lane runs one JVM at a time.
 Eight is generous on purpose: a starved worker looks like a dead one. The simulator's searches run in simulated time and can wait, so they go beside
 the lanes, two at a time, each on half the cores and under `nice`. They begin only when the chaos tests have ended, [which they used to starve](../bugs/bug-K63-unexplained-failed-runs.md#in-ci). With one lane, everything runs in turn and has the whole machine. No test's limits, load or seeds changed.
 
@@ -106,3 +106,42 @@ Each figure is of one run, and the last is not comparable with the others. Named
 
 A scripted planted bug used to run its test twice, with the bug and without. `test all` runs every test without a bug anyway, so there the second run is left out.
 It stays if the run with the bug exhausted its heap, which is smaller than the suite's. The gain has not been timed by itself.
+
+## Cores and namespaces of their own
+CI refused `4d68e1e61` and `bde543245`, and an outside test found that a suite's verdict depended on what ran beside it.
+
+- The lanes were only a count. Every process could run on every core, and the quick tier was a fifth lane that nothing counted.
+- `nice` hardly protected a cluster. `up` and `chaos` call `setsid`, and Linux's autogroup shares a core between sessions first. A loop at nice 19 got 1% of a contested core, but 17 to 22% if its rival had called `setsid`.
+- One lane could take the port of another's stopped node.
+- `PlantedBugsIT` gave each JVM 20 minutes of real time, at nice 19.
+- One failure in an ordered suite made its later tests time out, and the first failure was far above the few thousand characters that CI shows.
+
+`Schedule` now hands out cores, and is a plain state machine that `ScheduleTest` steps through the real list of suites. A suite that runs in real time takes five cores, since `up` chooses other settings on four.
+A chaos test takes eight: the shop job caught up in 33 s of its 120 on six cores, and in 85 s on four. The searches, the scripted simulations and Spin share the rest.
+
+| cores | at the start | after the chaos tests | when no suite waits for a lane |
+| ---: | --- | --- | --- |
+| under 10 | one suite at a time, on all | the same | the same |
+| 16 | lanes of 8 and 5; 2 shared | 2 lanes; 6 shared | each freed core is shared |
+| 32 | lanes of 8, 8, 5 and 5; 6 shared | 5 lanes; 7 shared | each freed core is shared |
+
+Memory limits the lanes to one for every 12 GB, and the sharing JVMs to as many again: a batch of scripts was seen at 5.4 GB.
+
+The shared set only grows. So `taskset` can widen a running search without a race that matters: a thread that it misses is still on no lane's core.
+`PlantedBugsIT` starts more hunts as it gets more cores, and starts them before its scripted tests, which are short.
+
+| option, none of them built | why not |
+| --- | --- |
+| fixed lanes, and fixed cores for the searches | one side idles while the other ends, and the best split changes with every new test |
+| searches on the lanes' cores at `SCHED_IDLE` | autogroup defeats it as it does `nice`, and caches and memory are still shared |
+| cgroups with `cpuset` | one write would move a whole search, but it needs a delegated hierarchy, and `taskset` needs not even root |
+| cutting the searches into small batches with cores of their own | each JVM would warm up again, and a hunt's serial start would leave its cores idle |
+| a table of each suite's time, to start the longest first | it goes stale. The length of the source stands in, and a bad order costs little, since the searches take up any core that falls free |
+
+Namespaces brought four traps. A JVM names a file in `/tmp/hsperfdata_root` after its process id, so each suite mounts its own. The launcher's lock names a process id too, so the jars are laid out before any suite starts.
+The ids in a cluster's `cluster.json` mean nothing outside, so an interrupted runner no longer calls `down` there, and lets the namespace end instead. And `StarterIT`'s Maven may download, so that suite alone keeps the machine's network.
+
+A planted bug's JVM is now limited by processor time: 20 minutes for each of its threads, which is what an idle machine gave it before. A JVM that gets under 1% of a core for 20 minutes counts as stuck.
+A hunt still ends at the first catching seed to finish, which need not be the lowest. Waiting for the lower ones would make the printed seed repeat, but a bug that makes one of them spin would then fail a hunt that has caught it.
+
+**Costs.** A lane's idle cores are no longer lent to the searches, and a suite that starts many JVMs has five cores for that, where it could once take 32. On a virtual machine, busy neighbours can still slow a core.

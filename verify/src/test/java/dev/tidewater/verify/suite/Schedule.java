@@ -46,7 +46,7 @@ final class Schedule {
     private final Map<Batch, List<Integer>> lanes = new HashMap<>();
     private final List<Batch> sharing = new ArrayList<>();
 
-    /** @param mostLanes as many as the memory allows, or the user wants */
+    /** @param mostLanes as many as the memory allows, or the user wants. It also limits the batches that share cores. */
     Schedule(List<Integer> cores, int mostLanes, List<Batch> batches) {
         this.mostLanes = mostLanes;
         isDivided = mostLanes > 1 && cores.size() >= CORES_FOR_CHAOS + FEWEST_SHARED_CORES;
@@ -73,8 +73,9 @@ final class Schedule {
             }
         }
         share(spareCores());
+        int mostSharing = Math.min(mostLanes, shared.size() / CORES_PER_SHARING_BATCH);
         for (Batch batch : List.copyOf(waiting)) {
-            if (!batch.needsALane() && sharing.size() < shared.size() / CORES_PER_SHARING_BATCH) {
+            if (!batch.needsALane() && sharing.size() < mostSharing) {
                 waiting.remove(batch);
                 sharing.add(batch);
                 starts.add(new Start(batch, sharedCores()));

@@ -62,6 +62,7 @@ class ScheduleTest {
                         .allMatch(lane -> lane.cores().size() == (lane.batch().isChaos() ? 8 : 5));
                 assertThat(running)
                         .isNotEmpty()
+                        .hasSizeLessThanOrEqualTo(lanes.size() + mostLanes)
                         .allMatch(start -> start.batch().needsALane()
                                 || schedule.sharedCores().containsAll(start.cores()));
 
