@@ -322,8 +322,8 @@
 - [CM4. A rescale while an output had too few replicas got the old owners fenced](bugs/bug-CM4-too-few-replicas-fence-workers.md)
 - [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
-- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT12. An accepted upgrade stranded the keys that had a null](bugs/bug-CT12-an-upgrade-strands-keys.md)
+- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
 - [CT2b. `joinAsOf` loses rows and revives deleted ones if their keys have two spellings](bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md)
 - [CT3. Deleting a savepoint deleted the notes of its `copy-unread`](bugs/bug-CT3-deletion-takes-the-note-of-a-copy.md)
