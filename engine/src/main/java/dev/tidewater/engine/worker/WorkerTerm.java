@@ -43,7 +43,7 @@ import dev.tidewater.engine.worker.migration.MigrationContext;
 import dev.tidewater.engine.worker.migration.MigrationSource;
 import dev.tidewater.engine.worker.migration.RangeState;
 import dev.tidewater.engine.worker.order.InputClocks;
-import dev.tidewater.engine.worker.order.StableEnds;
+import dev.tidewater.engine.worker.order.EndQuestions;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
 import dev.tidewater.engine.worker.task.TaskContext;
@@ -210,7 +210,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                         job,
                         layout,
                         termContext.features(),
-                        new StableEnds(ports.loop(), ports.log(), clock, committer::roundNanos),
+                        new EndQuestions(ports.loop(), ports.log(), clock, committer::roundNanos),
                         clock),
                 draft,
                 committer,

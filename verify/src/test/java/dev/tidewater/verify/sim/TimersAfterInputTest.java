@@ -16,7 +16,6 @@ import dev.tidewater.api.spi.EngineTimers;
 import dev.tidewater.engine.port.OutputRecords.Entry;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Wait;
-import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.verify.sim.cluster.Cluster;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
@@ -32,34 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Timers in processing time take their place among the events. The job reports devices that are silent, behind some stages that only pass events on. */
-class TimersAfterInputTest extends StagedTimes {
-    private static final ValueSpec<Long> DUE = new ValueSpec<>("due", Codecs.LONG);
-    private static final long QUIET_MILLIS = 5_000;
-    private static final long PERIOD_MILLIS = 1_000;
-    private static final int DEVICES = 40;
-
-    /** What an event asks for. */
-    private static final long HEARTBEAT = 0;
-
-    private static final long ECHO = 1;
-    private static final long TIMER_AT_ONCE = 2;
-    private static final long ENGINES_TIMER = 3;
-    private static final long REPEAT_WITH_A_DELAY = 4;
-    private static final long REPEAT_AT_A_RATE = 5;
-
-    private final List<String> lines = new ArrayList<>();
-
-    /** Its argument takes so many nanoseconds of the worker's time. */
-    private Function<LongConsumer, Job> jobs;
-
-    private OptionalInt pinnedLevel = OptionalInt.empty();
-    private long nanosPerFirstCall;
-    private long nanosPerLastCall;
-    private long nanosPerTimer;
-    private boolean isFirstStageBroken;
-    private String brokenTimer = "";
-
+/** Timers in processing time take their place among the events. */
+class TimersAfterInputTest extends StagedSilences {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void aTimerThatFellDueInAStopWaitsForTheEventsThatCancelIt(int earlierStages) {
@@ -83,7 +56,7 @@ class TimersAfterInputTest extends StagedTimes {
         List<Runnable> resumes = cluster.machines().stream()
                 .map(machine -> machine.loop().pause())
                 .toList();
-        beatFor(2 * (int) InputClock.PATIENCE.toSeconds());
+        beatFor(60);
         resumes.forEach(Runnable::run);
         beatFor(15);
 
@@ -167,8 +140,8 @@ class TimersAfterInputTest extends StagedTimes {
                     context.emit(beats, key, HEARTBEAT);
                     onEvent(key, REPEAT_WITH_A_DELAY, context);
                 })
-                .process(TimersAfterInputTest::onEvent)
-                .then(Job.reading(beats).writing(OUT).onTimer(this::onTimer).process(TimersAfterInputTest::onEvent));
+                .process(StagedSilences::onEvent)
+                .then(Job.reading(beats).writing(OUT).onTimer(this::onTimer).process(StagedSilences::onEvent));
         begin();
         IntStream.range(0, DEVICES).forEach(device -> send("device " + device, REPEAT_WITH_A_DELAY));
         runSeconds(3);
@@ -194,22 +167,6 @@ class TimersAfterInputTest extends StagedTimes {
         assertThat(lines).containsExactly("silent ann");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
-    void inputThatCannotBeReadHoldsATimerForTheStatedTimeOnly(int earlierStages) {
-        startWith(earlierStages);
-        send("ann", HEARTBEAT);
-        send("bob", ENGINES_TIMER);
-        runSeconds(1);
-
-        var _ = cluster.kafka().takeOffline("in");
-        runSeconds((int) InputClock.PATIENCE.toSeconds() - 1);
-        assertThat(lines).containsExactly("engine bob");
-        runSeconds(7);
-
-        assertThat(lines).containsExactly("engine bob", "silent ann");
-    }
-
     @Test
     void aLaterStagesTimersFireWhileThereIsNoController() {
         startWith(2);
@@ -228,7 +185,7 @@ class TimersAfterInputTest extends StagedTimes {
         beatFor(2);
 
         isFirstStageBroken = true;
-        beatFor(2 * (int) InputClock.PATIENCE.toSeconds());
+        beatFor(60);
         assertThat(status().ranges()).extracting(RangeStatus::waitsFor).contains(Optional.of(Wait.EARLIER_STAGE));
         isFirstStageBroken = false;
         beatFor(10);
@@ -371,114 +328,5 @@ class TimersAfterInputTest extends StagedTimes {
         beatFor(3);
 
         assertOnlyARealSilenceIsReported();
-    }
-
-    private void assertOnlyARealSilenceIsReported() {
-        assertThat(linesWith("silent")).isEmpty();
-        runSeconds(7);
-        assertThat(linesWith("silent")).hasSize(DEVICES).doesNotHaveDuplicates();
-    }
-
-    private List<String> linesWith(String word) {
-        return lines.stream().filter(line -> line.startsWith(word)).toList();
-    }
-
-    private void beatFor(int seconds) {
-        for (int second = 0; second < seconds; second++) {
-            IntStream.range(0, DEVICES).forEach(device -> send("device " + device, HEARTBEAT));
-            runSeconds(1);
-        }
-    }
-
-    private void startWith(int earlierStages) {
-        jobs = spend -> job(earlierStages, spend);
-        begin();
-    }
-
-    private void begin() {
-        prepare = each -> {
-            pinnedLevel.ifPresent(each::pinFeatureLevel);
-            each.deployEach(machine -> new Cluster.Build(jobs.apply(machine.loop()::spend), "", _ -> {}), (_, _) -> {});
-            each.kafka().observe((partition, _, record) -> {
-                if (partition.topic().equals(OUT.topic())) {
-                    lines.add(text(record.value()) + " " + text(record.key()));
-                }
-            });
-        };
-        start(() -> jobs.apply(_ -> {}), 0);
-    }
-
-    private Job job(int earlierStages, LongConsumer spend) {
-        List<Job> stages = new ArrayList<>();
-        Stage.Builder<String, Long> next = Job.reading("in", Codecs.STRING, Codecs.LONG);
-        for (int stage = 0; stage < earlierStages; stage++) {
-            Output<String, Long> hop = Output.internal("hop-" + stage, Codecs.STRING, Codecs.LONG);
-            stages.add(next.writing(hop)
-                    .process(inStage(stage, spend, (key, wish, context) -> context.emit(hop, key, wish))));
-            next = Job.reading(hop);
-        }
-        stages.add(next.writing(OUT)
-                .onTimer((key, timer, context) -> {
-                    spend.accept(nanosPerTimer);
-                    onTimer(key, timer, context);
-                })
-                .process(inStage(earlierStages, spend, (key, wish, context) -> {
-                    if (nanosPerLastCall > 0) {
-                        spend.accept(nanosPerLastCall);
-                    }
-                    onEvent(key, wish, context);
-                })));
-        return stages.stream().reduce(Job::then).orElseThrow();
-    }
-
-    private KeyedFunction<String, Long> inStage(int stage, LongConsumer spend, KeyedFunction<String, Long> function) {
-        return stage > 0
-                ? function
-                : (key, wish, context) -> {
-                    spend.accept(nanosPerFirstCall);
-                    failIf(isFirstStageBroken);
-                    function.process(key, wish, context);
-                };
-    }
-
-    private static void onEvent(String key, long wish, Context context) {
-        Timers timers = context.timers();
-        if (wish == HEARTBEAT) {
-            timers.cancel(Timer.inProcessingTime(context.state(DUE).orElse(0L)).tagged("silent"));
-            context.state(DUE).set(timers.nowMillis() + QUIET_MILLIS);
-            timers.set(Timer.inProcessingTime(context.state(DUE).orElse(0L)).tagged("silent"));
-        } else if (wish == ECHO) {
-            context.emit(OUT, key, "echo");
-        } else if (wish == TIMER_AT_ONCE) {
-            timers.set(Timer.inProcessingTime(timers.nowMillis()).tagged("at once"));
-        } else if (wish == ENGINES_TIMER) {
-            timers.set(Timer.inProcessingTime(timers.nowMillis() + 2 * QUIET_MILLIS)
-                    .tagged(EngineTimers.OPERATOR_TAG_START));
-        } else {
-            timers.set(Timer.inProcessingTime(timers.nowMillis() + PERIOD_MILLIS)
-                    .tagged(wish == REPEAT_AT_A_RATE ? "rate" : "delay"));
-        }
-    }
-
-    private void onTimer(String key, Timer timer, Context context) {
-        failIf(timer.tag().equals(brokenTimer));
-        switch (timer.tag()) {
-            case "rate" ->
-                context.timers()
-                        .set(Timer.inProcessingTime(timer.atMillis() + PERIOD_MILLIS)
-                                .tagged("rate"));
-            case "delay" ->
-                context.timers()
-                        .set(Timer.inProcessingTime(context.timers().nowMillis() + PERIOD_MILLIS)
-                                .tagged("delay"));
-            case EngineTimers.OPERATOR_TAG_START -> context.emit(OUT, key, "engine");
-            default -> context.emit(OUT, key, timer.tag());
-        }
-    }
-
-    private static void failIf(boolean isBroken) {
-        if (isBroken) {
-            throw new IllegalStateException("the job is broken for now");
-        }
     }
 }

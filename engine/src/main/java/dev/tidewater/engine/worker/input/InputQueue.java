@@ -326,6 +326,11 @@ public final class InputQueue implements RangeInput {
                 : headBatch().records().offsets()[headIndex()];
     }
 
+    /** Whether an end shows that its partition has lost records. Its position is then past ends whose records it has not read. */
+    public boolean hasLostItsTail(long positionBeforeAsking, long end) {
+        return end < positionBeforeAsking || reading == RangeStatus.Reading.TRUNCATED;
+    }
+
     /** What has been seen of its partition, for a checkpoint at that position. */
     public List<LeaderEpochEnd> readEnds() {
         return readEnds.ends();

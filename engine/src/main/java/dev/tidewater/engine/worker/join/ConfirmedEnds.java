@@ -105,7 +105,7 @@ public final class ConfirmedEnds implements InputProgress {
             ports.log().confirmPosition(layout.source(partition), answer -> {
                 openQuestions--;
                 if (answer instanceof Result.Ok<Position>(Position end)
-                        && !hasLostItsTail(each.input(), position, end)) {
+                        && !each.input().hasLostItsTail(position, end.offset())) {
                     each.ends.add(end.offset(), askedMillis);
                     windows.onConfirmed(partition, end, asked);
                     onAnswer.run();
@@ -118,11 +118,6 @@ public final class ConfirmedEnds implements InputProgress {
 
     public RecordWindows windows() {
         return windows;
-    }
-
-    /** If so, its position is past ends whose records it has not read. */
-    private static boolean hasLostItsTail(InputQueue input, long positionBefore, Position end) {
-        return end.offset() < positionBefore || input.reading() == RangeStatus.Reading.TRUNCATED;
     }
 
     @Override

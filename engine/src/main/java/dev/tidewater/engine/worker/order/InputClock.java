@@ -1,7 +1,10 @@
 package dev.tidewater.engine.worker.order;
 
 import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.InputProblem;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.time.Frontier;
 import dev.tidewater.engine.time.LowestMark;
 import dev.tidewater.engine.time.RangeWatermark;
@@ -9,7 +12,6 @@ import dev.tidewater.engine.time.TimeOfDay;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.SteppedTime;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -26,15 +28,20 @@ import org.jspecify.annotations.Nullable;
  * <p>For example, a worker comes back at 12:00:25 and finds a timer that fell due at 12:00:15. It asks, and the partition ends at offset 900.
  * The events before 900 run first, and may cancel the timer. The timer goes before the event at 900.
  *
- * <p>A source that cannot be read, or a held record that does not go on, holds the clock for {@link #PATIENCE}, and no longer.
+ * <p>Only such evidence moves the clock. A source that cannot be read, an open transaction or a held record holds it for as long as that lasts.
  */
 public final class InputClock implements Frontier.InputTimes {
-    public static final Duration PATIENCE = Duration.ofSeconds(30);
+    /** An election in Kafka fails a question or two. */
+    private static final int FAILURES_TO_REPORT = 3;
 
     /** How a range finds the ends of its sources. */
     public sealed interface Ends {
         /** @param partitions gives the partition that an id stands for */
-        record OfInput(StableEnds kafka, IntFunction<Partition> partitions) implements Ends {}
+        record OfInput(EndQuestions kafka, IntFunction<Partition> partitions) implements Ends {
+            Partition partitionOf(InputQueue queue) {
+                return partitions.apply(queue.range().partition());
+            }
+        }
 
         /**
          * @param senders the partitions of the stages that write its topic, as the job numbers them
@@ -46,18 +53,20 @@ public final class InputClock implements Frontier.InputTimes {
     private static final class Source {
         final InputQueue queue;
         final SteppedTime steps = new SteppedTime();
-        long awaitedOffset = Long.MIN_VALUE;
         boolean isAsking;
-        boolean hasFailed;
 
-        /** Since the last tick. */
-        boolean wasAnswered;
+        /** Of its last questions in a row, and why the last one failed. */
+        int failures;
 
-        long lastReadOffset;
-        long unreadableNanos;
+        String failure = "";
 
         Source(InputQueue queue) {
             this.queue = queue;
+        }
+
+        void onFailure(String why) {
+            failures++;
+            failure = why;
         }
     }
 
@@ -70,9 +79,7 @@ public final class InputClock implements Frontier.InputTimes {
     /** Null if it holds no records. */
     private @Nullable LongUnaryOperator behindHeld;
 
-    private long releasedMillis = WatermarkRule.NONE;
     private long passedMillis = WatermarkRule.NONE;
-    private long heldNanos;
 
     /** @param queues the range's sources, with its own partition first */
     public InputClock(List<InputQueue> queues, Ends ends, TimeOfDay clock, Runnable wake) {
@@ -96,11 +103,7 @@ public final class InputClock implements Frontier.InputTimes {
     public long millis() {
         long reached = reachedMillis();
         if (behindHeld != null && passedMillis < reached) {
-            long released = behindHeld.applyAsLong(reached);
-            heldNanos = released > releasedMillis ? 0 : heldNanos;
-            releasedMillis = released;
-            // Records are held for as long as a table cannot be read, and timers must not be.
-            passedMillis = heldNanos < PATIENCE.toNanos() ? Math.max(passedMillis, released) : reached;
+            passedMillis = Math.max(passedMillis, behindHeld.applyAsLong(reached));
         }
         return behindHeld == null ? reached : passedMillis;
     }
@@ -123,9 +126,26 @@ public final class InputClock implements Frontier.InputTimes {
                 : sources.getFirst().steps.at(offset);
     }
 
-    /** Whether it depends on earlier stages. */
-    public boolean followsSenders() {
-        return ends instanceof Ends.OfSenders;
+    /** What keeps it from passing a time, if the range has no record to process. */
+    public Wait waitBefore(long millis) {
+        if (reachedMillis() >= millis) {
+            return Wait.TABLE;
+        }
+        return ends instanceof Ends.OfSenders ? Wait.EARLIER_STAGE : Wait.INPUT;
+    }
+
+    /** Empty unless Kafka keeps failing to say where a source ends. Its records may still be read meanwhile. */
+    public Optional<Problem> problem() {
+        for (Source source : sources) {
+            if (source.failures >= FAILURES_TO_REPORT && ends instanceof Ends.OfInput input) {
+                Partition partition = input.partitionOf(source.queue);
+                return Optional.of(InputProblem.INPUT_UNAVAILABLE.of(
+                        partition,
+                        "timers wait until Kafka says where " + partition + " ends: " + source.failure
+                                + ". Check the brokers, and that this worker can reach them all"));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Says that a timer of this range waits for the clock to pass the present. */
@@ -138,12 +158,7 @@ public final class InputClock implements Frontier.InputTimes {
 
     /** Does this range's own part in having the clock pass the present. */
     public void advance() {
-        for (Source source : sources) {
-            if (source.unreadableNanos >= PATIENCE.toNanos()) {
-                source.steps.add(source.queue.readOffset(), clock.nowMillis());
-            }
-            ask(source);
-        }
+        sources.forEach(this::ask);
     }
 
     @Override
@@ -157,48 +172,36 @@ public final class InputClock implements Frontier.InputTimes {
         }
     }
 
-    /** Trouble is counted in ticks, so that a pause of this worker is not taken for an outage of Kafka. */
-    public void tick(Duration interval, long nowNanos) {
-        heldNanos += millis() < reachedMillis() ? interval.toNanos() : 0;
+    /** Repeats the questions that have failed. */
+    public void tick() {
         for (Source source : sources) {
-            source.unreadableNanos = isUnreadable(source, nowNanos) ? source.unreadableNanos + interval.toNanos() : 0;
-            source.lastReadOffset = source.queue.readOffset();
-            source.wasAnswered = false;
-            if (source.hasFailed) {
+            if (source.failures > 0) {
                 ask(source);
             }
         }
     }
 
-    private static boolean isUnreadable(Source source, long nowNanos) {
-        InputQueue queue = source.queue;
-        if ((source.isAsking || source.hasFailed) && !source.wasAnswered) {
-            return true;
-        }
-        return queue.isEmpty()
-                && queue.readOffset() == source.lastReadOffset
-                && (queue.readOffset() < source.awaitedOffset
-                        || queue.unreadNanos(nowNanos) > 0
-                        || queue.waitsFor().equals(Optional.of(Wait.INPUT)));
-    }
-
+    /** A question that finds a growth is never answered. The range is then succeeded by one that reads the added partitions. */
     private void ask(Source source) {
-        if (source.isAsking || !(ends instanceof Ends.OfInput(StableEnds kafka, IntFunction<Partition> partitions))) {
+        if (source.isAsking || !(ends instanceof Ends.OfInput input)) {
             return;
         }
         source.isAsking = true;
-        kafka.ask(
-                partitions.apply(source.queue.range().partition()),
-                source.queue.partitionCheck()::whenNotGrown,
-                found -> {
-                    source.isAsking = false;
-                    source.hasFailed = found.isEmpty();
-                    found.ifPresent(end -> {
-                        source.wasAnswered = true;
-                        source.awaitedOffset = end.offset();
-                        source.steps.add(end.offset(), end.millis());
-                        wake.run();
-                    });
-                });
+        InputQueue queue = source.queue;
+        long position = queue.position();
+        input.kafka().ask(input.partitionOf(queue), queue.partitionCheck()::whenNotGrown, answer -> {
+            source.isAsking = false;
+            switch (answer) {
+                case Result.Failed<EndQuestions.End> failed -> source.onFailure(failed.detail());
+                case Result.Ok<EndQuestions.End>(EndQuestions.End end)
+                when queue.hasLostItsTail(position, end.offset()) ->
+                    source.onFailure("it has lost records that the job had read");
+                case Result.Ok<EndQuestions.End>(EndQuestions.End end) -> {
+                    source.failures = 0;
+                    source.steps.add(end.offset(), end.millis());
+                    wake.run();
+                }
+            }
+        });
     }
 }

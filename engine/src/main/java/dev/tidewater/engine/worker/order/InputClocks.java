@@ -18,21 +18,26 @@ public final class InputClocks {
     private final Job job;
     private final JobTopology layout;
     private final FeatureGate features;
-    private final StableEnds kafka;
+    private final EndQuestions kafka;
     private final TimeOfDay clock;
 
-    /** Those with timers of the job's own, and those that send to them directly or through others. */
+    /** Those that the log allows to have timers, and those that send to them. Another worker's code may give them timers of the job's own. */
     private final StagesOnTheWay involved;
+
+    /** The same for the timers of the job's own that this worker's code has. */
+    private final StagesOnTheWay awaited;
 
     private final boolean hasMarks;
 
-    public InputClocks(Job job, JobTopology layout, FeatureGate features, StableEnds kafka, TimeOfDay clock) {
+    public InputClocks(Job job, JobTopology layout, FeatureGate features, EndQuestions kafka, TimeOfDay clock) {
         this.job = job;
         this.layout = layout;
         this.features = features;
         this.kafka = kafka;
         this.clock = clock;
-        this.involved = new StagesOnTheWay(job, Stage::hasJobsTimers);
+        this.involved = new StagesOnTheWay(
+                job, stage -> layout.inputs().get(job.stages().indexOf(stage)).timers());
+        this.awaited = new StagesOnTheWay(job, Stage::hasJobsTimers);
         this.hasMarks = involved.stream().anyMatch(this::readsMarks);
     }
 
@@ -53,8 +58,16 @@ public final class InputClocks {
 
     /** Whether a stage tells a later one of its clock. */
     public boolean sendsMarks(Stage<?, ?> stage) {
-        return involved.stream()
-                .anyMatch(later -> job.sendersTo(job.stages().get(later)).contains(stage));
+        return sendsTo(involved, stage);
+    }
+
+    /** Whether a later stage has timers that wait for those marks, by this worker's code. */
+    public boolean sendsAwaitedMarks(Stage<?, ?> stage) {
+        return sendsTo(awaited, stage);
+    }
+
+    private boolean sendsTo(StagesOnTheWay receivers, Stage<?, ?> stage) {
+        return receivers.stream().anyMatch(later -> job.sendersTo(job.stages().get(later)).contains(stage));
     }
 
     /**
@@ -68,7 +81,7 @@ public final class InputClocks {
             IntFunction<Partition> partitions,
             Runnable wake) {
         int stage = layout.stageOf(queues.getFirst().range().partition());
-        if (!involved.include(stage)) {
+        if (!awaited.include(stage) && !sendsMarks(job.stages().get(stage))) {
             return null;
         }
         return new InputClock(

@@ -32,6 +32,11 @@ public final class TimerClock {
         }
     }
 
+    /** The time of day of the present turn. */
+    public long turnMillis() {
+        return turnMillis;
+    }
+
     /** For an event that has been read, whether or not its turn has come. */
     public DueTimes before(InputBatch batch, int index) {
         if (timers == null || timers.followsTable()) {

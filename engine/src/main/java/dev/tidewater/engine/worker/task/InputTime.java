@@ -2,6 +2,8 @@ package dev.tidewater.engine.worker.task;
 
 import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Loop;
+import dev.tidewater.engine.protocol.Wait;
+import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.PolledTurns;
 import dev.tidewater.engine.worker.broadcast.RangeTurns;
@@ -13,6 +15,7 @@ import dev.tidewater.engine.worker.order.StartedCalls;
 import dev.tidewater.engine.worker.order.TableGate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +25,15 @@ import org.jspecify.annotations.Nullable;
  * <p>On the way to a broadcast lookup the tables are input too, so the clock passes a timer only once the range has reached their changes up to its time.
  */
 public final class InputTime {
+    /** In calm, a timer waits less than this for its question and its poll. */
+    private static final long USUAL_WAIT_MILLIS = 1_000;
+
+    /**
+     * How often marks are renewed that only another worker's code could await, as in a rolling upgrade. Joins wish for rounds all the time, and
+     * would otherwise have every commit send such marks to each partition.
+     */
+    private static final long SPARE_MARK_NANOS = Duration.ofMillis(200).toNanos();
+
     private final TaskContext taskContext;
     private final Loop loop;
     private final @Nullable InputClock clock;
@@ -37,7 +49,14 @@ public final class InputTime {
     private final @Nullable RangeTurns turns;
 
     private final RangeMarks marks;
+    private final boolean areMarksSpare;
     private boolean hasOverdueTimer;
+    private long nextSpareNanos;
+
+    /** A spare mark rises only as far as it was wanted. */
+    private long spareLimitMillis = WatermarkRule.NONE;
+
+    private long spareMillis = WatermarkRule.NONE;
 
     InputTime(
             TaskContext taskContext,
@@ -74,6 +93,8 @@ public final class InputTime {
         this.passed = clock != null && taskContext.inputClocks().sendsMarks(stage)
                 ? new PassedTime(clock, stages.clock())
                 : null;
+        this.areMarksSpare = !taskContext.inputClocks().sendsAwaitedMarks(stage);
+        this.nextSpareNanos = loop.nanos();
     }
 
     /** Null if no timer depends on the range. */
@@ -92,9 +113,14 @@ public final class InputTime {
 
     /** Says that some later stage wants new marks. */
     public void onMarksWanted() {
-        if (clock != null && passed != null) {
-            clock.advance();
+        if (clock == null || passed == null || loop.nanos() - nextSpareNanos < 0) {
+            return;
         }
+        if (areMarksSpare) {
+            nextSpareNanos = loop.nanos() + SPARE_MARK_NANOS;
+            spareLimitMillis = taskContext.stages().clock().latestMillis();
+        }
+        clock.advance();
     }
 
     /** The time of day up to which it has emitted all that follows from the job's input. */
@@ -102,6 +128,16 @@ public final class InputTime {
         if (passed == null || !taskContext.inputClocks().areInUse()) {
             return WatermarkRule.NONE;
         }
+        if (!areMarksSpare) {
+            return millisOf(passed);
+        }
+        if (spareMillis < spareLimitMillis) {
+            spareMillis = Math.min(millisOf(passed), spareLimitMillis);
+        }
+        return spareMillis;
+    }
+
+    private long millisOf(PassedTime passed) {
         // A join's timers in event time stand for the records that it holds.
         if (timers == null || timers.followsTable()) {
             return passed.millis(0, 0, Long.MAX_VALUE);
@@ -110,9 +146,18 @@ public final class InputTime {
         return passed.millis(watermark, timers.firedThrough(watermark), timers.earliestByTimeOfDay());
     }
 
-    /** Whether a timer was overdue at its last turn, and waits for marks. */
-    boolean awaitsSenders() {
-        return hasOverdueTimer && clock != null && clock.followsSenders();
+    /** What a timer waits for that was overdue at the last turn. */
+    Optional<Wait> waitsFor() {
+        if (!hasOverdueTimer || clock == null || timers == null) {
+            return Optional.empty();
+        }
+        long dueMillis = timers.earliestAfterInput();
+        boolean isUnusual = dueMillis < taskContext.stages().clock().nowMillis() - USUAL_WAIT_MILLIS;
+        return Optional.of(clock.waitBefore(dueMillis)).filter(wait -> isUnusual || wait == Wait.EARLIER_STAGE);
+    }
+
+    Optional<Problem> problem() {
+        return clock == null ? Optional.empty() : clock.problem();
     }
 
     /** The feature level can rise at any time. */
@@ -143,9 +188,8 @@ public final class InputTime {
         if (clock == null) {
             return;
         }
-        Duration interval = taskContext.termContext().settings().tickInterval();
-        clock.tick(interval, loop.nanos());
-        wakeWhenDueWithin(interval);
+        clock.tick();
+        wakeWhenDueWithin(taskContext.termContext().settings().tickInterval());
     }
 
     /** Events that arrive before the end is asked for go before the timer, so that must not wait for the next tick. */

@@ -25,6 +25,7 @@ import dev.tidewater.engine.worker.join.JoinInput;
 import dev.tidewater.engine.worker.metrics.Sampler;
 import dev.tidewater.engine.worker.metrics.StageMeter;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.order.DueTimes;
 import dev.tidewater.engine.worker.order.Hold;
 import dev.tidewater.engine.worker.order.InputClock;
 import dev.tidewater.engine.worker.order.Next;
@@ -61,6 +62,7 @@ public final class RangeProcessor {
     private final UndeclaredStates.OfRange undeclared;
     private final @Nullable RangeTimers timers;
     private final TableGate tables;
+    private final TimerClock clock;
     private final CallWindow window;
     private final Sequencer sequencer;
     private final RangeCheckpoints checkpoints;
@@ -121,7 +123,7 @@ public final class RangeProcessor {
         this.undeclared = stages.undeclaredIn(partition).ofRange(start.notes());
         BroadcastGate broadcasts = stages.broadcasts().newGate(call.stage(), loop.nanos());
         this.tables = new TableGate(loop, input, taskContext.inputs(), stages.joins(), progress, broadcasts, lookups);
-        TimerClock clock = new TimerClock(timers, call.stage().hasJobsTimers() ? inputClock : null, loop::nanos);
+        this.clock = new TimerClock(timers, call.stage().hasJobsTimers() ? inputClock : null, loop::nanos);
         this.window = new CallWindow(
                 taskContext, start.epoch(), input, backend, timers, clock, keys, undeclared, tables, lookups);
         this.checkpoints = new RangeCheckpoints(taskContext, start, position, state, changes, tables, undeclared);
@@ -207,7 +209,9 @@ public final class RangeProcessor {
             window.forgetLastEvent();
         }
         if (timers != null) {
-            timers.endTurn(window.fixedTimes());
+            // The events that are about to be started ahead get the time at which this turn began.
+            DueTimes fixed = window.fixedTimes();
+            timers.endTurn(fixed == null ? clock.turnMillis() : fixed.nowMillis());
         }
         inputTime.endTurn();
         checkpoints.commitSoonIfAdvanced(counters.events != eventsBefore);

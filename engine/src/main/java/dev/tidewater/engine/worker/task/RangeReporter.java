@@ -120,7 +120,8 @@ public final class RangeReporter {
                         .or(input::problem)
                         .or(() -> state.problem(counted.range()))
                         .or(() -> looping.map(LoopingCall::problem))
-                        .or(() -> tables.problem(taskContext.stages().layout())),
+                        .or(() -> tables.problem(taskContext.stages().layout()))
+                        .or(inputTime::problem),
                 failures.blockedAt().or(input::questioned).or(() -> looping.map(LoopingCall::site)),
                 waitsFor(),
                 0,
@@ -133,11 +134,7 @@ public final class RangeReporter {
         return sequencer
                 .waitsFor()
                 .or(() -> checkpoints.isAllCounted()
-                        ? input.waitsFor().or(this::waitOfTimers)
+                        ? input.waitsFor().or(inputTime::waitsFor)
                         : Optional.of(Wait.COMMIT));
-    }
-
-    private Optional<Wait> waitOfTimers() {
-        return inputTime.awaitsSenders() ? Optional.of(Wait.EARLIER_STAGE) : Optional.empty();
     }
 }

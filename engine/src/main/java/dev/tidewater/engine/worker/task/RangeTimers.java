@@ -313,7 +313,7 @@ final class RangeTimers implements TimerSchedule {
     void onFired(KeyHandle key, KeyedTimer timer) {
         int grain = KeyGroups.of(key.hash());
         onRemoved(timer.line(), key.hash(), timer.name());
-        if (timer.line() == Line.PROCESSING_TIME && hasPassedAnother(grain, timer.name())) {
+        if (timer.line() == Line.PROCESSING_TIME && mayHaveThrough(grain, timer.name())) {
             write(key, timer.timer(), false, Optional.empty());
             return;
         }
@@ -328,10 +328,10 @@ final class RangeTimers implements TimerSchedule {
         }
     }
 
-    /** @param fixed those of the next event, if a call has fixed them */
-    void endTurn(@Nullable DueTimes fixed) {
+    /** @param leastMillis no event that is yet to run has an earlier time of day */
+    void endTurn(long leastMillis) {
         deleteFired();
-        justDue.forgetThrough(fixed == null ? Long.MAX_VALUE : fixed.nowMillis());
+        justDue.forgetThrough(leastMillis);
     }
 
     /** One range deletion serves for a whole row of timers, and spares each new owner reading past all that ever fired. */
@@ -381,9 +381,13 @@ final class RangeTimers implements TimerSchedule {
         }
     }
 
-    /** Whether an earlier timer may be left, which a deletion of the whole row would take too. */
-    private boolean hasPassedAnother(int grain, byte[] name) {
-        return prompt.mayHaveBefore(grain, name) || (afterInput != null && afterInput.mayHaveBefore(grain, name));
+    /**
+     * Whether a fired timer's cell must be deleted at once, and alone. A deletion of the whole row would take an earlier timer too, and a
+     * queue that has yet to read as far as this one would find it again.
+     */
+    private boolean mayHaveThrough(int grain, byte[] name) {
+        byte[] bound = CellNames.after(name);
+        return prompt.mayHaveBefore(grain, bound) || (afterInput != null && afterInput.mayHaveBefore(grain, bound));
     }
 
     private boolean mayBeDueAnywhere(DueTimes times) {

@@ -8,6 +8,7 @@ import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.memory.MemoryLog;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -143,12 +144,17 @@ class SequencerTest {
 
     private final ManualLoop loop = new ManualLoop();
     private int questions;
-    private long stableEnd = Long.MAX_VALUE;
     private final MemoryLog log = new MemoryLog(loop, 1, _ -> false) {
         @Override
-        public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+        public void confirmPosition(Partition partition, Consumer<Result<Position>> then) {
             questions++;
-            super.findStableEnd(partition, found -> then.accept(found.map(end -> Math.min(end, stableEnd))));
+            super.confirmPosition(partition, then);
+        }
+
+        /** A transaction is open from the second record on. */
+        @Override
+        public void findStableEnd(Partition partition, Consumer<Result<Long>> then) {
+            super.findStableEnd(partition, found -> then.accept(found.map(end -> Math.min(end, 1))));
         }
     };
     private final InputFetcher inputs = new InputFetcher(
@@ -162,7 +168,7 @@ class SequencerTest {
             () -> 0,
             () -> {});
     private final InputQueue input = open();
-    private final StableEnds ends = new StableEnds(loop, log, this::now, TICK::toNanos);
+    private final EndQuestions ends = new EndQuestions(loop, log, this::now, TICK::toNanos);
     private final InputClock clock = clockOf(input);
     private final Surroundings around = new Surroundings();
     private @Nullable Wait firstHold;
@@ -223,13 +229,12 @@ class SequencerTest {
     }
 
     @Test
-    void anOpenTransactionHoldsNoTimer() {
+    void aTimerGoesBehindTheRecordsThatAnOpenTransactionHides() {
         arrive(3);
-        stableEnd = 1;
         around.afterInput.add(now());
         askIfOverdue();
 
-        assertThat(turn()).containsExactly("event 0", "after input", "event 1", "event 2");
+        assertThat(turn()).containsExactly("event 0", "event 1", "event 2", "after input");
     }
 
     @Test

@@ -9,21 +9,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Asks where the committed records of a job's input partitions end, for one term's {@link InputClock}s. The ranges of a partition share
+ * Asks where a job's input partitions end, for one term's {@link InputClock}s. The ranges of a partition share
  * each question, and a partition is asked at most once in a round of reads.
  */
-public final class StableEnds {
-    /** Every record that was committed at this time of day is before this offset. */
+public final class EndQuestions {
+    /** Every record that was acknowledged at this time of day is before this offset, also if a transaction still hides it. */
     record End(long offset, long millis) {}
 
     /** One partition's next question, which has not been sent. */
     private static final class Question {
-        List<Consumer<Optional<End>>> askers = new ArrayList<>();
+        List<Consumer<Result<End>>> askers = new ArrayList<>();
         boolean isUnderWay;
         long restsUntilNanos = Long.MIN_VALUE;
     }
@@ -34,7 +33,7 @@ public final class StableEnds {
     private final LongSupplier roundNanos;
     private final Map<Partition, Question> questions = new HashMap<>();
 
-    public StableEnds(Loop loop, InputLog log, TimeOfDay clock, LongSupplier roundNanos) {
+    public EndQuestions(Loop loop, InputLog log, TimeOfDay clock, LongSupplier roundNanos) {
         this.loop = loop;
         this.log = log;
         this.clock = clock;
@@ -42,14 +41,14 @@ public final class StableEnds {
     }
 
     /**
-     * Answers with an end that was first seen after this call, or with none if Kafka cannot say.
+     * Answers with an end that was first seen after this call.
      *
      * @param whenNotGrown runs an action once the brokers have denied that the topic has partitions which the job does not read
      */
-    void ask(Partition partition, Consumer<Runnable> whenNotGrown, Consumer<Optional<End>> then) {
+    void ask(Partition partition, Consumer<Runnable> whenNotGrown, Consumer<Result<End>> then) {
         Question question = questions.computeIfAbsent(partition, _ -> new Question());
         question.askers.add(end -> {
-            if (end.isPresent()) {
+            if (end instanceof Result.Ok) {
                 whenNotGrown.accept(() -> then.accept(end));
             } else {
                 then.accept(end);
@@ -67,15 +66,13 @@ public final class StableEnds {
     }
 
     private void send(Partition partition, Question question) {
-        List<Consumer<Optional<End>>> askers = question.askers;
+        List<Consumer<Result<End>>> askers = question.askers;
         question.askers = new ArrayList<>();
         question.restsUntilNanos = loop.nanos() + roundNanos.getAsLong();
         long askedMillis = clock.nowMillis();
-        log.findStableEnd(partition, result -> {
+        log.confirmPosition(partition, result -> {
             question.isUnderWay = false;
-            Optional<End> end = result instanceof Result.Ok<Long>(Long offset)
-                    ? Optional.of(new End(offset, askedMillis))
-                    : Optional.empty();
+            Result<End> end = result.map(position -> new End(position.offset(), askedMillis));
             askers.forEach(asker -> asker.accept(end));
             sendWhenRested(partition, question);
         });
