@@ -32,7 +32,7 @@ Only the last was built. The others lost by argument.
 ## What it costs
 A worker with such timers asks for the tables' ends once a tick, even while it is idle. Each change of a table costs a round of marks, as it does when events flow. We did not measure either.
 An early result in calm may lack the changes of the last tick and round. A job's own timer lacks none, and waits a round longer after a change.
-If its input is held up for 30 s, or a table does not answer for as long, it fires with the cut that its range has reached.
+If its input is held up, or a table does not answer, it waits. It did so for 30 s at most, until [that patience was deleted](only-evidence-moves-the-input-clock.md).
 
 ## Wrong guesses
 - **"An overdue timer may as well see the present."** It is simpler, but `BroadcastBacklogTest` rightly expects the row of calm after an outage. The poll is therefore only the most that the timer sees, and timestamps choose as in a gap.

@@ -35,7 +35,7 @@ We tuned it afterwards, and did not repeat that run. In a loop in memory a timer
 ## What remains
 - A range that has only one key group can still be starved by timers at a fixed rate, if they alone need all its time.
 - A worker whose clock is behind delays the timers of later stages by as much, up to the second at which the brokers overrule it.
-- During an upgrade that gives a later stage its first timers, those wait until the earlier stages run the new code.
+- The patience of 30 s and the last stable offset, which the table above defends, were mistakes. [Both are gone](only-evidence-moves-the-input-clock.md).
 
 ## Wrong guesses
 The simulator's checker of marks took every record without a key for a watermark, and failed 118 of 120 seeds on the new mark.

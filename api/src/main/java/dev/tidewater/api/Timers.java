@@ -6,11 +6,11 @@ package dev.tidewater.api;
  * <p>A timer fires exactly once. A key's timers of one domain fire in the order of their times, and then of their tags. One in event time
  * fires before the key's next event as soon as the watermark has reached it.
  *
- * <p>A timer in processing time takes its place among the events. When it falls due, the job looks where the committed records of its
+ * <p>A timer in processing time takes its place among the events. When it falls due, the job looks where its
  * inputs end. The timer fires after those records, and before later ones. In a later stage it also waits until the earlier stages have
  * processed them. So after a stop or in a backlog, the events that would have cancelled a timer still do, though they find
- * {@link #nowMillis} past its time. Input that cannot be read holds a timer for 30 seconds at most. An earlier stage that is blocked holds it until
- * that goes on.
+ * {@link #nowMillis} past its time. Input that cannot be read, an open transaction or a blocked earlier stage holds a timer for as long as
+ * that lasts, so a timer cannot report an outage of Kafka.
  *
  * <p>A timer that is already due when it is set, or set again, waits for no input. It fires before the key's next event, and so may pass
  * earlier timers of its key that still wait.

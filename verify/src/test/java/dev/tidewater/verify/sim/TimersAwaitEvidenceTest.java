@@ -153,8 +153,9 @@ class TimersAwaitEvidenceTest extends StagedSilences {
 
         nanosPerFirstCall = 5 * Timeline.MILLIS;
         IntStream.range(0, 16_000).forEach(i -> send("other " + i % 50, ECHO));
+        runSeconds(1);
         cluster.kafka().grow("in", 4);
-        runSeconds(2);
+        runSeconds(1);
         beatFor(90);
         nanosPerFirstCall = 0;
         beatFor(10);
@@ -202,6 +203,7 @@ class TimersAwaitEvidenceTest extends StagedSilences {
 
         Runnable mend = cluster.kafka().takeOffline("rows");
         beatFor(LONG_SECONDS);
+        assertThat(linesWith("silent")).isEmpty();
         assertThat(waits()).contains(Wait.TABLE, Wait.EARLIER_STAGE);
         mend.run();
         beatFor(10);

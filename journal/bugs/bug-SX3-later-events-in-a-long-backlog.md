@@ -1,0 +1,15 @@
+# SX3. In a long backlog, later events cancel timers
+
+**Open.** Wrong answer.
+
+## How it showed
+Found in an outside test of 47b3386f1. A job that was 90 s behind missed 24 to 83 silences.
+
+## Cause
+`SteppedTime` keeps 512 steps, and thins the oldest again and again.
+
+## What would mend it
+Take the past ends from the ticks.
+
+## Test
+`TimersBeforeLaterEventsTest.inABacklogOfMinutes`, which is expected to fail.
