@@ -102,6 +102,7 @@
 - [Numbered fields, and reading old savepoints](decisions/numbered-fields.md)
 - [One contract for the simulated Kafka and the real one](decisions/one-contract.md)
 - [A broadcast table has one index, by decoded key](decisions/one-index-for-a-broadcast-table.md)
+- [Only evidence moves the input clock](decisions/only-evidence-moves-the-input-clock.md)
 - [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md)
 - [Outputs whose records are gone](decisions/outputs-without-evidence.md)
 - [Overlapping a range's flushes](decisions/overlapping-flushes.md)
@@ -288,6 +289,7 @@
 - [C7. A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named](bugs/bug-C7-first-controllers-input.md)
 - [C8. After `accept-store`, the savepoint that a job still read was shown as unused](bugs/bug-C8-lost-claim.md)
 - [C9. A job that was restored on other partitions could not start once its unused savepoint was deleted](bugs/bug-C9-early-deletion.md)
+- [CD8. An unanswered question made timers pass a readable backlog](bugs/bug-CD8-timers-pass-a-readable-backlog.md)
 - [CH1. A change that drops a join lost the events that it held](bugs/bug-CH1-dropped-join.md)
 - [CH2. Held events were decoded with a new codec](bugs/bug-CH2-held-format.md)
 - [CH3. A replacing stage read records again](bugs/bug-CH3-start-latest.md)
@@ -320,6 +322,9 @@
 - [CM2. A few stalled output partitions stopped every range of a worker](bugs/bug-CM2-stalls-stop-every-range.md)
 - [CM3. A stall made a commit that was too large for the read quota, so a failover could not end](bugs/bug-CM3-commit-too-large-for-a-quota.md)
 - [CM4. A rescale while an output had too few replicas got the old owners fenced](bugs/bug-CM4-too-few-replicas-fence-workers.md)
+- [CO1. After a move, a timer fired twice](bugs/bug-CO1-a-timer-fires-twice.md)
+- [CO2. An event ran before its key's timer that was due when it was set](bugs/bug-CO2-an-event-passes-a-due-timer.md)
+- [CO3. An input that grew in a backlog made busy keys look silent](bugs/bug-CO3-growth-in-a-backlog.md)
 - [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
@@ -498,6 +503,9 @@
 - [K68. Faults and set-ups that no test has](bugs/bug-K68-faults-that-no-test-has.md)
 - [K7. A worker that was frozen together with its clocks published a result again, out of order](bugs/bug-K7-frozen-clocks.md)
 - [K9. An upgrade that renamed a record's field was accepted, and every total started from zero](bugs/bug-K9-renamed-field.md)
+- [KB1. A cut from Kafka made timers pass saved events](bugs/bug-KB1-timers-in-a-cut-from-kafka.md)
+- [KB2. One open transaction made timers pass saved events](bugs/bug-KB2-timers-and-an-open-transaction.md)
+- [KB2a. After Kafka had lost a tail, timers passed what it took next](bugs/bug-KB2a-timers-and-a-lost-tail.md)
 - [KN1. A `join` showed an event that was held up a row from after it](bugs/bug-KN1-held-up-event-sees-a-later-row.md)
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
@@ -577,6 +585,9 @@
 - [O3. A sound leader was deposed when Kafka turned slow](bugs/bug-O3-deposed-when-kafka-turns-slow.md)
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
+- [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
+- [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
+- [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
@@ -670,6 +681,9 @@
 - [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
+- [SX2. After a move in a backlog, later events cancel timers](bugs/bug-SX2-later-events-after-a-move.md)
+- [SX2a. An event of a faster source can cancel a timer that was due before it](bugs/bug-SX2a-later-events-from-a-faster-source.md)
+- [SX3. In a long backlog, later events cancel timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)

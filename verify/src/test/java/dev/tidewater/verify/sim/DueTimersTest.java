@@ -75,7 +75,8 @@ class DueTimersTest extends StagedSilences {
                     context.emit(OUT, key, "event " + millis);
                     if (millis == 20) {
                         cluster.workers().forEach(worker -> worker.loop().setWallSkewMillis(5));
-                        context.timers().set(Timer.inProcessingTime(context.timers().nowMillis()));
+                        context.timers()
+                                .set(Timer.inProcessingTime(context.timers().nowMillis()));
                         context.timers().set(Timer.inEventTime(15));
                     }
                 });

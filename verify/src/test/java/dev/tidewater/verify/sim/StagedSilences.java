@@ -7,31 +7,20 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Output;
-import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.spi.EngineTimers;
-import dev.tidewater.engine.port.OutputRecords.Entry;
-import dev.tidewater.engine.protocol.RangeStatus;
-import dev.tidewater.engine.protocol.Wait;
 import dev.tidewater.verify.sim.cluster.Cluster;
-import dev.tidewater.verify.sim.cluster.Machine;
-import dev.tidewater.verify.sim.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job reports devices that are silent, behind some stages that only pass events on. */
 abstract class StagedSilences extends StagedTimes {
@@ -56,7 +45,8 @@ abstract class StagedSilences extends StagedTimes {
 
     Supplier<Stage.Builder<String, Long>> source = () -> Job.reading("in", Codecs.STRING, Codecs.LONG);
     Consumer<Cluster> alsoPrepare = _ -> {};
-    List<String> devices = IntStream.range(0, DEVICES).mapToObj(device -> "device " + device).toList();
+    List<String> devices =
+            IntStream.range(0, DEVICES).mapToObj(device -> "device " + device).toList();
     OptionalInt pinnedLevel = OptionalInt.empty();
     long nanosPerFirstCall;
     long nanosPerLastCall;

@@ -75,7 +75,8 @@ class TimersAwaitEvidenceTest extends StagedSilences {
         startWith(1);
         beatFor(2);
 
-        Runnable mend = cluster.kafka().takeOffline(Cluster.TOPICS.inputOf(cluster.job().stages().getLast()));
+        Runnable mend = cluster.kafka()
+                .takeOffline(Cluster.TOPICS.inputOf(cluster.job().stages().getLast()));
         beatFor(LONG_SECONDS);
         mend.run();
         beatFor(10);
@@ -147,14 +148,14 @@ class TimersAwaitEvidenceTest extends StagedSilences {
         source = TimersAwaitEvidenceTest::timedSource;
         startWith(earlierStages);
         devices = devices.stream()
-                .filter(key -> scenario.partitionOf(key, 4) >= 2)
+                .filter(key -> scenario.partitionOf(key, 3) == 2)
                 .toList();
         beatFor(2);
 
         nanosPerFirstCall = 5 * Timeline.MILLIS;
         IntStream.range(0, 16_000).forEach(i -> send("other " + i % 50, ECHO));
         runSeconds(1);
-        cluster.kafka().grow("in", 4);
+        cluster.kafka().grow("in", 3);
         runSeconds(1);
         beatFor(90);
         nanosPerFirstCall = 0;
@@ -323,7 +324,8 @@ class TimersAwaitEvidenceTest extends StagedSilences {
             SimPartition partition = cluster.kafka().partitions("in").get(index);
             open.add(new SimTransaction(world, partition));
             open.getLast()
-                    .send(new Entry(Codecs.STRING.encode(keysOf(index).getFirst()), Codecs.LONG.encode(ECHO), List.of()));
+                    .send(new Entry(
+                            Codecs.STRING.encode(keysOf(index).getFirst()), Codecs.LONG.encode(ECHO), List.of()));
         }
         return open;
     }

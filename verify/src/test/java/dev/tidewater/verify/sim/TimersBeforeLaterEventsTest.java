@@ -9,7 +9,6 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.world.Timeline;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -48,9 +47,9 @@ class TimersBeforeLaterEventsTest extends StagedSilences {
 
     @Test
     void inABacklogOfMinutes() {
-        beginWithOrders(120, 0);
-        fallBehind(125);
-        runSeconds(150);
+        beginWithOrders(240, 0);
+        fallBehind(245);
+        runSeconds(270);
 
         KnownBug.expectFailure("SX3", MISSED, this::assertOnlyTheLateOnesAreReported);
     }
@@ -115,7 +114,9 @@ class TimersBeforeLaterEventsTest extends StagedSilences {
                     if (value == ECHO) {
                         spend.accept(nanosPerFirstCall);
                     } else if (value == PAYMENT) {
-                        context.timers().cancel(Timer.inProcessingTime(context.state(DUE).orElse(0L)));
+                        context.timers()
+                                .cancel(Timer.inProcessingTime(
+                                        context.state(DUE).orElse(0L)));
                     } else {
                         context.state(DUE).set(value);
                         context.timers().set(Timer.inProcessingTime(value));

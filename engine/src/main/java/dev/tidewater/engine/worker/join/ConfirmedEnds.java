@@ -6,7 +6,6 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;

@@ -67,7 +67,8 @@ public final class InputClocks {
     }
 
     private boolean sendsTo(StagesOnTheWay receivers, Stage<?, ?> stage) {
-        return receivers.stream().anyMatch(later -> job.sendersTo(job.stages().get(later)).contains(stage));
+        return receivers.stream()
+                .anyMatch(later -> job.sendersTo(job.stages().get(later)).contains(stage));
     }
 
     /**
