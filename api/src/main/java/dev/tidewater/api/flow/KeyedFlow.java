@@ -229,10 +229,14 @@ public final class KeyedFlow<K, V> {
         if (!both.inTimeOrder) {
             boolean keepsArrivalOrder = route.keepsSourceKey() && !route.mergesSpellings();
             // Behind state the changes build on each other, so the last to arrive is the row.
-            boolean hasSpellings = changes.route.mergesSpellings()
-                    && changes.route.feeds().stream()
-                            .allMatch(feed -> feed.late().getHere());
-            joined.stage().lookUp(operator.asLookup(startAfter(changes.route), keepsArrivalOrder, hasSpellings));
+            boolean areRowsAsSent =
+                    changes.route.feeds().stream().allMatch(feed -> feed.late().getHere());
+            joined.stage()
+                    .lookUp(operator.asLookup(
+                            startAfter(changes.route),
+                            keepsArrivalOrder,
+                            areRowsAsSent,
+                            changes.route.mergesSpellings()));
         }
         joined.stage().joinsStreamFrom(route);
         return joined;

@@ -75,7 +75,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
     /** Lets the engine choose the version of the row that a record sees. */
     TableLookup<K, Either<V, Optional<T>>> asLookup(
-            TableLookup.Sides sides, boolean keepsArrivalOrder, boolean hasSpellings) {
+            TableLookup.Sides sides, boolean keepsArrivalOrder, boolean areRowsAsSent, boolean hasSpellings) {
         return new TableLookup<>() {
             @Override
             public TableLookup.Sides sides() {
@@ -84,7 +84,7 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
 
             @Override
             public TableLookup<K, Either<V, Optional<T>>> withSides(TableLookup.Sides others) {
-                return asLookup(others, keepsArrivalOrder, hasSpellings);
+                return asLookup(others, keepsArrivalOrder, areRowsAsSent, hasSpellings);
             }
 
             @Override
@@ -93,8 +93,13 @@ final class TableJoin<K, V, T, R> implements TimeOrder.Arranging<K, Either<V, Op
             }
 
             @Override
+            public boolean hasRowsAsSent() {
+                return areRowsAsSent;
+            }
+
+            @Override
             public boolean hasRowsWithSeveralSpellings() {
-                return hasSpellings;
+                return areRowsAsSent && hasSpellings;
             }
 
             @Override

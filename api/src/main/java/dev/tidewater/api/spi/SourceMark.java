@@ -13,10 +13,16 @@ import java.util.regex.Pattern;
  * @param generation how often its topic had grown when it was sent
  * @param metMillis the watermark of its own partition if it is late, or else {@link #ON_TIME}
  * @param origin a hash of its topic and its key there
+ * @param partition stands for its partition and its topic's id, if it is on the way to a join's table. Two offsets compare only if this is equal
  */
-public record SourceMark(int generation, long offset, long metMillis, int origin) {
+public record SourceMark(int generation, long offset, long metMillis, int origin, long partition) {
     public static final long ON_TIME = Long.MIN_VALUE;
+    public static final long UNKNOWN_PARTITION = -1;
+
+    /** Without a partition. */
     public static final int BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
+
+    public static final int MAX_BYTES = BYTES + Long.BYTES;
 
     /** The end of the name of a state that every operator with an erasure declares. */
     public static final String ERASED_AT = "erased-at";
@@ -30,6 +36,10 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
         Optional<SourceMark> sourceMark();
 
         void setSourceMark(Optional<SourceMark> mark);
+    }
+
+    public SourceMark(int generation, long offset, long metMillis, int origin) {
+        this(generation, offset, metMillis, origin, UNKNOWN_PARTITION);
     }
 
     public static boolean isNeededBy(Job job) {
@@ -53,17 +63,42 @@ public record SourceMark(int generation, long offset, long metMillis, int origin
         }
     }
 
+    /** Reads what either {@link #writeTo} or {@link #writeWholeTo} has written. */
     public static SourceMark readFrom(ByteBuffer in) {
-        return new SourceMark(in.getInt(), in.getLong(), in.getLong(), in.getInt());
+        int stored = in.getInt();
+        return new SourceMark(
+                stored < 0 ? ~stored : stored,
+                in.getLong(),
+                in.getLong(),
+                in.getInt(),
+                stored < 0 ? in.getLong() : UNKNOWN_PARTITION);
     }
 
-    /** Savepoints keep these bytes, which sort one key's events as they were sent. */
+    /** The length of the written mark that begins with this byte. */
+    public static int bytesFrom(byte first) {
+        return first < 0 ? MAX_BYTES : BYTES;
+    }
+
+    public int wholeBytes() {
+        return partition == UNKNOWN_PARTITION ? BYTES : MAX_BYTES;
+    }
+
+    /** If there is a partition, it comes last, and the generation is stored with its bits inverted. */
+    public ByteBuffer writeWholeTo(ByteBuffer out) {
+        return partition == UNKNOWN_PARTITION
+                ? writeTo(out)
+                : new SourceMark(~generation, offset, metMillis, origin)
+                        .writeTo(out)
+                        .putLong(partition);
+    }
+
+    /** Leaves the partition out. Savepoints keep these bytes, which sort one key's events as they were sent. */
     public ByteBuffer writeTo(ByteBuffer out) {
         return out.putInt(generation).putLong(offset).putLong(metMillis).putInt(origin);
     }
 
     public SourceMark havingMet(long millis) {
-        return new SourceMark(generation, offset, millis, origin);
+        return new SourceMark(generation, offset, millis, origin, partition);
     }
 
     public boolean isLate() {

@@ -28,6 +28,11 @@ public interface TableLookup<K, V> {
         return false;
     }
 
+    /** Whether a row's changes come from an input with no state in between, so that the last to reach Kafka is the row. */
+    default boolean hasRowsAsSent() {
+        return false;
+    }
+
     /** Whether a row's changes come straight from an input that can have its key in different bytes, and so in several partitions. */
     default boolean hasRowsWithSeveralSpellings() {
         return false;

@@ -48,6 +48,9 @@ public enum Feature {
     /** A join orders the changes of a row whose key has several spellings. An older build would take their marks for bad, or keep their notes. */
     SPELLED_ROWS(3),
 
+    /** A join orders the changes of every row, and their marks and its notes name their partitions. An older build would misread those. */
+    ORDERED_ROWS(4),
+
     /**
      * Controllers log the ends of the inputs, and a range that is behind takes its records' windows from them. A record on the way to a join
      * then says when it arrived as well as when it was read, which an older build would misread.

@@ -106,8 +106,8 @@ public final class Envelope {
             case EVENT_IN_TURN -> MARKED_EVENT_IN_TURN;
             default -> MARKED_SOURCED_EVENT;
         };
-        ByteBuffer out = ByteBuffer.allocate(event.length + SourceMark.BYTES);
-        return mark.writeTo(out.put(event, 0, header))
+        ByteBuffer out = ByteBuffer.allocate(event.length + mark.wholeBytes());
+        return mark.writeWholeTo(out.put(event, 0, header))
                 .put(event, header, event.length - header)
                 .put(0, kind)
                 .array();
@@ -178,16 +178,24 @@ public final class Envelope {
         if (length < HEADER_BYTES) {
             return 0;
         }
-        long header = switch (bytes[start]) {
-            case EVENT, PARTIAL -> HEADER_BYTES;
-            case SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES;
-            case MARKED_EVENT -> HEADER_BYTES + SourceMark.BYTES;
-            case MARKED_SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES + SourceMark.BYTES;
-            case EVENT_IN_TURN -> turnEnd(bytes, start, length);
-            case MARKED_EVENT_IN_TURN -> turnEnd(bytes, start, length) + SourceMark.BYTES;
+        long header = bytesBeforeMark(bytes, start, length);
+        if (isMarked(bytes[start])) {
+            header += header < length ? SourceMark.bytesFrom(bytes[start + (int) header]) : SourceMark.BYTES;
+        }
+        return length >= header ? (int) header : 0;
+    }
+
+    private static long bytesBeforeMark(byte[] bytes, int start, int length) {
+        return switch (bytes[start]) {
+            case EVENT, PARTIAL, MARKED_EVENT -> HEADER_BYTES;
+            case SOURCED_EVENT, MARKED_SOURCED_EVENT -> HEADER_BYTES + SourceTime.BYTES;
+            case EVENT_IN_TURN, MARKED_EVENT_IN_TURN -> turnEnd(bytes, start, length);
             default -> 0;
         };
-        return length >= header ? (int) header : 0;
+    }
+
+    private static boolean isMarked(byte kind) {
+        return kind == MARKED_EVENT || kind == MARKED_SOURCED_EVENT || kind == MARKED_EVENT_IN_TURN;
     }
 
     private static long turnEnd(byte[] bytes, int start, int length) {
@@ -209,12 +217,13 @@ public final class Envelope {
 
     /** For a record that holds an event. */
     public static Optional<SourceMark> sourceMarkOf(Records records, int index) {
-        byte kind = kindOf(records, index);
-        if (kind != MARKED_EVENT && kind != MARKED_SOURCED_EVENT && kind != MARKED_EVENT_IN_TURN) {
+        if (!isMarked(kindOf(records, index))) {
             return Optional.empty();
         }
-        int start = records.valueStarts()[index] + headerBytes(records, index) - SourceMark.BYTES;
-        return Optional.of(SourceMark.readFrom(ByteBuffer.wrap(records.data(), start, SourceMark.BYTES)));
+        int start = records.valueStarts()[index];
+        int length = records.valueLengths()[index];
+        int before = (int) bytesBeforeMark(records.data(), start, length);
+        return Optional.of(SourceMark.readFrom(ByteBuffer.wrap(records.data(), start + before, length - before)));
     }
 
     /** Such a record counts as an event, but the job's codec cannot read it. */

@@ -51,7 +51,7 @@ class OrderOfRowChangesTest {
         void isFoundIfItsSpellingChanges() {
             List<String> rows = rowsAfterRewriting(halves(LOWER, UPPER), halves(UPPER, LOWER));
 
-            KnownBug.expectFailure("CT1b", "\"none\"", () -> assertThat(rows).containsOnly("second"));
+            assertThat(rows).containsOnly("second");
         }
 
         private List<String> rowsAfterRewriting(List<String> before, List<String> after) {
@@ -182,7 +182,7 @@ class OrderOfRowChangesTest {
             startJoining();
             whileTheWorkersAreAway(this::changeEachRowThreeTimes);
 
-            expectStaleRows();
+            assertThat(lookUpEachRow()).containsOnly("third");
         }
 
         @Test
@@ -190,16 +190,7 @@ class OrderOfRowChangesTest {
             changeEachRowThreeTimes();
             startJoining();
 
-            expectStaleRows();
-        }
-
-        private void expectStaleRows() {
-            List<String> rows = lookUpEachRow();
-            assertThat(rows).doesNotContain("none");
-            KnownBug.expectFailure(
-                    "OD1b",
-                    "the last rows",
-                    () -> assertThat(rows).as("the last rows").containsOnly("third"));
+            assertThat(lookUpEachRow()).containsOnly("third");
         }
 
         private void changeEachRowThreeTimes() {
@@ -231,7 +222,7 @@ class OrderOfRowChangesTest {
             whileTheWorkersAreAway(this::changeByEachWriter);
 
             List<String> rows = lookUpEachRow();
-            KnownBug.expectFailure("OD2", "\"replaced\"", () -> assertThat(rows).containsOnly("last"));
+            assertThat(rows).containsOnly("last");
         }
 
         private void startAndGrow() {
@@ -264,7 +255,7 @@ class OrderOfRowChangesTest {
         void alsoIfTheHeldChangeHasAnotherSpelling() {
             List<String> rows = rowsAroundAHeldChange(UPPER);
 
-            KnownBug.expectFailure("RD2", "\"first\"", () -> assertThat(rows).containsOnly("third"));
+            assertThat(rows).containsOnly("third");
         }
 
         /** The second change is stamped before the third, and Kafka shows it only after the events. */

@@ -197,7 +197,8 @@ public final class JobCall<K, V>
                 stage,
                 () -> features.has(Feature.LATE_TURNS),
                 joins.needOfOrigins(stage),
-                joins.needOfSpellings(stage));
+                joins.needOfRowOrder(stage),
+                () -> joins.nameInMarks(partition));
         this.layout = layout;
         this.clock = clock;
         this.expiringByTimeOfDay = StoredExpiry.storedByTimeOfDay(stage);
@@ -212,7 +213,7 @@ public final class JobCall<K, V>
         this.joinCall = new JoinCall<>(
                 joins,
                 number,
-                new AlignedJoin<>(stage, hasEventTime, () -> features.has(Feature.SPELLED_ROWS), this),
+                new AlignedJoin<>(stage, hasEventTime, joins::ordersRowsOf, this),
                 new WaitingRecords(this),
                 lookups);
         this.timers = new TimerChanges(stage, hasEventTime, clock, parking::requireItsThread);

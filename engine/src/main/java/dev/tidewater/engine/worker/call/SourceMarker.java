@@ -13,6 +13,7 @@ import dev.tidewater.engine.time.Watermark;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ final class SourceMarker {
     private final Stage<?, ?> stage;
     private final BooleanSupplier mayMarkChanges;
     private final BooleanSupplier needsOrigins;
-    private final BooleanSupplier needsSpellings;
+    private final BooleanSupplier needsRowOrder;
+    private final LongSupplier partition;
 
     /** Null unless the stage marks the events of a stream. */
     private final @Nullable EventTime<?> time;
@@ -33,8 +35,10 @@ final class SourceMarker {
             Stage<?, ?> stage,
             BooleanSupplier mayMarkChanges,
             BooleanSupplier needsOrigins,
-            BooleanSupplier needsSpellings) {
-        this.needsSpellings = needsSpellings;
+            BooleanSupplier needsRowOrder,
+            LongSupplier partition) {
+        this.partition = partition;
+        this.needsRowOrder = needsRowOrder;
         EventTime<?> own = stage.eventTime();
         this.stage = stage;
         this.mayMarkChanges = mayMarkChanges;
@@ -78,7 +82,7 @@ final class SourceMarker {
 
     /** An event's key has no order unless it chooses its partition, and a broker's stamps keep that order by themselves. */
     private boolean needsOriginsOf(Records records) {
-        return needsSpellings.getAsBoolean()
+        return needsRowOrder.getAsBoolean()
                 || (stage.partitioner() != Partitioner.NONE
                         && !records.areStampedByBroker()
                         && needsOrigins.getAsBoolean());
@@ -96,6 +100,7 @@ final class SourceMarker {
                 generation,
                 records.offsets()[index],
                 metMillis,
-                keyHash ^ stage.input().hashCode()));
+                keyHash ^ stage.input().hashCode(),
+                needsRowOrder.getAsBoolean() ? partition.getAsLong() : SourceMark.UNKNOWN_PARTITION));
     }
 }

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,12 +42,13 @@ public final class AlignedJoin<K, V> {
 
     private final Stage<K, V> stage;
     private final boolean hasEventTime;
-    private final BooleanSupplier notesSpellings;
+    private final Predicate<TableLookup<?, ?>> ordersRows;
     private final Context context;
 
-    /** @param notesSpellings whether the job's feature level allows {@link RowSpellings} */
-    public AlignedJoin(Stage<K, V> stage, boolean hasEventTime, BooleanSupplier notesSpellings, Context context) {
-        this.notesSpellings = notesSpellings;
+    /** @param ordersRows whether the join keeps a {@link RowOrder} */
+    public AlignedJoin(
+            Stage<K, V> stage, boolean hasEventTime, Predicate<TableLookup<?, ?>> ordersRows, Context context) {
+        this.ordersRows = ordersRows;
         this.stage = stage;
         this.hasEventTime = hasEventTime;
         this.context = context;
@@ -93,16 +93,21 @@ public final class AlignedJoin<K, V> {
                 ? SourceTime.UNKNOWN
                 : input.onThisClock(arrival.source(), isChange, summary.lastDueMillis());
         if (isChange) {
-            Optional<RowSpellings> spellings = lookup.hasRowsWithSeveralSpellings() && notesSpellings.getAsBoolean()
-                    ? RowSpellings.of(context, input.onThisClock(arrival.source(), true, summary.lastDueMillis()))
+            Optional<RowOrder> order = ordersRows.test(lookup)
+                    ? RowOrder.of(
+                            context,
+                            input.rule(),
+                            input.onThisClock(arrival.source(), true, summary.lastDueMillis()),
+                            lookup.isDeletion(value))
                     : Optional.empty();
-            if (spellings.isPresent() && spellings.get().isOvertaken(input.rule())) {
-                spellings.get().placeInHistory(Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()));
+            if (order.isPresent() && order.get().isOvertaken()) {
+                store(order.get()
+                        .placeInHistory(Arrays.copyOfRange(arrival.bytes(), arrival.start(), arrival.end()), summary));
                 return;
             }
             boolean isKept = keepReplacedRow(input, source, summary);
             stage.function().process(key, value, context);
-            spellings.ifPresent(present -> present.onApplied(isKept, lookup.hasRow(context)));
+            order.ifPresent(present -> present.onApplied(isKept, lookup.hasRow(context)));
             if (!(isKept && input.rule().deletions().isRecorded()) && !lookup.hasRow(context)) {
                 clearForgotten();
             }
@@ -132,7 +137,7 @@ public final class AlignedJoin<K, V> {
             case SETTLE -> {
                 if (input == null
                         || !Objects.requireNonNull(stage.tableLookup()).hasRow(context)) {
-                    RowSpellings.onSettled(context, timer.atMillis());
+                    RowOrder.onSettled(context, timer.atMillis());
                 }
                 yield Optional.empty();
             }

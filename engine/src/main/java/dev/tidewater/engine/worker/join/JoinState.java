@@ -49,8 +49,8 @@ public final class JoinState {
     static final MapSpec<Integer, SenderFloors.Floor> FLOORS = new MapSpec<>(
             NAME_START + ".floors", Codecs.INT, codec(SenderFloors.Floor::toBytes, SenderFloors.Floor::read));
 
-    static final ValueSpec<RowSpellings.Latest> SPELLING =
-            new ValueSpec<>(NAME_START + ".spelling", codec(RowSpellings.Latest::toBytes, RowSpellings.Latest::read));
+    static final ValueSpec<RowOrder.Latest> LATEST_CHANGE =
+            new ValueSpec<>(NAME_START + ".spelling", codec(RowOrder.Latest::toBytes, RowOrder.Latest::read));
 
     /** See {@link WaitingRecords}. A stage needs no join to have these two. */
     static final ValueSpec<Waiting> WAITING =
@@ -63,7 +63,7 @@ public final class JoinState {
     public static final List<StateSpec> AS_BYTES = List.of(
             new ValueSpec<>(SUMMARY.name(), Codecs.BYTES),
             new ValueSpec<>(FORGOTTEN.name(), Codecs.BYTES),
-            new ValueSpec<>(SPELLING.name(), Codecs.BYTES),
+            new ValueSpec<>(LATEST_CHANGE.name(), Codecs.BYTES),
             new MapSpec<>(FLOORS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(EVENTS.name(), Codecs.BYTES, Codecs.BYTES),
             new MapSpec<>(ROWS.name(), Codecs.BYTES, Codecs.BYTES),
@@ -146,6 +146,18 @@ public final class JoinState {
 
         Summary afterChangeOutOfOrder(long key) {
             return new Summary(firstEvent, nextEvent, lastDueMillis, key, passedStampMillis, WatermarkRule.NONE, key);
+        }
+
+        /** For one that is put among the others. */
+        Summary withChangeOutOfOrder(long key) {
+            return new Summary(
+                    firstEvent,
+                    nextEvent,
+                    lastDueMillis,
+                    newestStampMillis,
+                    passedStampMillis,
+                    restsFromMillis,
+                    Math.max(lastOutOfOrder, key));
         }
 
         Summary afterPassing(long stampMillis) {
@@ -237,7 +249,7 @@ public final class JoinState {
         }
 
         private byte[] toBytes() {
-            int markBytes = mark.isPresent() ? SourceMark.BYTES : 0;
+            int markBytes = mark.map(SourceMark::wholeBytes).orElse(0);
             Optional<byte[]> encoded = turn.map(Turn.FORMAT::encode);
             int turnBytes = encoded.map(bytes -> Integer.BYTES + bytes.length).orElse(0);
             long flagged = turn.isPresent() ? offset | HAS_TURN : offset;
@@ -247,7 +259,7 @@ public final class JoinState {
                     .putLong(timestampMillis)
                     .putLong(holdMillis)
                     .putLong(streamMillis);
-            mark.ifPresent(present -> present.writeTo(out));
+            mark.ifPresent(present -> present.writeWholeTo(out));
             encoded.ifPresent(bytes -> out.putInt(bytes.length).put(bytes));
             return out.put(value).array();
         }

@@ -23,7 +23,7 @@ public record JoinTimer(Kind kind, long atMillis, long number) {
         WATERMARK('w'),
         /** Deletes the earlier versions of a row that no event can need any more. */
         SWEEP('s'),
-        /** Deletes what {@link RowSpellings} has noted of a deleted row, once no older change can come. */
+        /** Deletes what {@link RowOrder} has noted of a deleted row, once no older change can come. */
         SETTLE('l'),
         /** Runs a record that has waited for its turn. This and the next two lie in a line of their own, which knows their letters. */
         TURN('t'),

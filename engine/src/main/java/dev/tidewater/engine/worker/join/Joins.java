@@ -2,10 +2,13 @@ package dev.tidewater.engine.worker.join;
 
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;
+import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -147,13 +150,30 @@ public final class Joins {
                 && merging.stream().anyMatch(join -> orderOf(join).orElse(null) == JoinOrder.ARRIVAL);
     }
 
-    /** The same for a table's changes, and the {@link RowSpellings} of some join. */
-    public BooleanSupplier needOfSpellings(Stage<?, ?> input) {
-        boolean isNeeded = job.stages().stream()
-                .flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
-                .anyMatch(lookup -> lookup.hasRowsWithSeveralSpellings()
-                        && leadsTo(lookup.sides().table(), input));
-        return () -> isNeeded && topology.has(Feature.SPELLED_ROWS);
+    /** The same for a table's changes, and the {@link RowOrder} of some join. */
+    public BooleanSupplier needOfRowOrder(Stage<?, ?> input) {
+        List<TableLookup<?, ?>> fed = job.stages().stream()
+                .<TableLookup<?, ?>>flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
+                .filter(lookup -> leadsTo(lookup.sides().table(), input))
+                .toList();
+        return () -> !fed.isEmpty() && fed.stream().anyMatch(this::ordersRowsOf);
+    }
+
+    /** Whether a join keeps a {@link RowOrder}. One whose stream and table are one key's records has them in order already. */
+    public boolean ordersRowsOf(TableLookup<?, ?> lookup) {
+        return lookup.hasRowsWithSeveralSpellings()
+                ? topology.has(Feature.SPELLED_ROWS)
+                : lookup.hasRowsAsSent() && !lookup.sides().sharesKeyOrder() && topology.has(Feature.ORDERED_ROWS);
+    }
+
+    /** See {@link SourceMark#partition}. It is the same in a job from a savepoint, and differs once the topic has been created again. */
+    public long nameInMarks(int partition) {
+        if (!topology.has(Feature.ORDERED_ROWS)) {
+            return SourceMark.UNKNOWN_PARTITION;
+        }
+        Partition place = topology.locate(partition);
+        TopicId id = topology.inputs().get(topology.stageOf(partition)).state().topicId();
+        return ((id.low() ^ ((long) place.topic().hashCode() << Integer.SIZE)) + place.index()) & Long.MAX_VALUE;
     }
 
     /** A time of day after which all that a range has yet to process reached Kafka. Only one that reads an input can know of one. */
@@ -269,10 +289,8 @@ public final class Joins {
                 && source.readMillis() <= loadMillis[involved.readerOf(output)]
                 && lookup.isChange(value, 0, value.length);
         long startMillis = loadStartMillis[involved.readerOf(output)];
-        // RowSpellings needs the stamp that the change may lose here. Nothing else in a join reads a change's time.
-        long millis = isLoaded && Objects.requireNonNull(lookup).hasRowsWithSeveralSpellings()
-                ? source.stampMillis()
-                : timestampMillis;
+        // RowOrder needs the stamp that the change may lose here. Nothing else in a join reads a change's time.
+        long millis = isLoaded && ordersRowsOf(Objects.requireNonNull(lookup)) ? source.stampMillis() : timestampMillis;
         return Envelope.ofEvent(millis, isLoaded ? source.inLoadSince(startMillis) : source, value);
     }
 

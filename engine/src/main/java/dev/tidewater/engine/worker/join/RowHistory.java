@@ -42,7 +42,8 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
             Supplier<Predicate<Map.Entry<Long, EarlierRow>>> isPast) {
         long newest = summary.newestStampMillis();
         if (change.stampMillis() <= newest && isOutOfOrder(change, summary)) {
-            appendOutOfOrder(change, newest + 1, replacedRow.get());
+            rows.put(newest + 1, EarlierRow.replacedBy(change, newest + 1, replacedRow.get()));
+            noteOutOfOrder(change.stampMillis(), newest + 1, summary);
             return summary.afterChangeOutOfOrder(newest + 1);
         }
         if (change.stampMillis() > newest || !supersedeFrom(change.stampMillis(), newest, isPast.get())) {
@@ -72,10 +73,19 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
                 && behindMillis > newest.replacedMillis() - change.sentAfterMillis() + SourceTime.SENDING_MILLIS;
     }
 
-    private void appendOutOfOrder(SourceTime change, long key, byte[] replacedRow) {
-        rows.put(key, EarlierRow.replacedBy(change, key, replacedRow));
-        outOfOrder().removeRange(change.stampMillis(), null);
-        outOfOrder().put(change.stampMillis(), key);
+    /** Keeps both the stamps and the keys of {@link JoinState#OUT_OF_ORDER} rising. */
+    private void noteOutOfOrder(long stampMillis, long key, Summary summary) {
+        if (key > summary.lastOutOfOrder()) {
+            outOfOrder().removeRange(stampMillis, null);
+        } else if (keyOf(stampMillis, summary) > key) {
+            return;
+        } else {
+            outOfOrder().scan(stampMillis, null).stream()
+                    .takeWhile(undercut -> undercut.getValue() < key)
+                    .toList()
+                    .forEach(undercut -> outOfOrder().remove(undercut.getKey()));
+        }
+        outOfOrder().put(stampMillis, key);
     }
 
     /** The key up to which an event with this timestamp sees the changes, if timestamps decide: it sees the last that is stamped no later. */
@@ -145,14 +155,38 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
         return unseen;
     }
 
-    /** Puts a change before those with later stamps, which have reached the join first. One that has no stamp of its own is seen by all. */
-    void insert(SourceTime change, long stampMillis, byte[] value) {
-        changesAfter(stampMillis).first().ifPresent(next -> {
-            if (change.hasStamp() && rows.get(stampMillis) == null) {
-                append(change, next.getValue().value());
-            }
-            rows.put(next.getKey(), next.getValue().withValue(value));
-        });
+    /**
+     * Puts a change before those that followed it in Kafka, and have reached the join first. One that has no stamp of its own is seen by all.
+     *
+     * @return the summary that follows
+     */
+    Summary insert(SourceTime change, byte[] value, Summary summary, Predicate<Map.Entry<Long, EarlierRow>> followsIt) {
+        Map.Entry<Long, EarlierRow> next =
+                firstUnseen(-1, summary.newestStampMillis(), followsIt.negate()).orElse(null);
+        if (next == null) {
+            return summary;
+        }
+        long previousKey = lastUpTo(next.getKey() - 1).map(Map.Entry::getKey).orElse(-1L);
+        long stampMillis = Math.min(change.stampMillis(), next.getKey() - 1);
+        long key = Math.max(stampMillis, previousKey + 1);
+        boolean needsEntry = change.hasStamp() && change.stampMillis() != previousKey;
+        if (needsEntry && key == next.getKey()) {
+            // The two around it are a millisecond apart.
+            return summary;
+        }
+        rows.put(next.getKey(), next.getValue().withValue(value));
+        if (!needsEntry) {
+            return summary;
+        }
+        rows.put(
+                key,
+                EarlierRow.replacedBy(
+                        change.stampedAt(stampMillis), key, next.getValue().value()));
+        if (key == stampMillis) {
+            return summary;
+        }
+        noteOutOfOrder(stampMillis, key, summary);
+        return summary.withChangeOutOfOrder(key);
     }
 
     Optional<EarlierRow> firstAfter(long stampMillis) {

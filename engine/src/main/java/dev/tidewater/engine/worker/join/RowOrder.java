@@ -1,0 +1,173 @@
+package dev.tidewater.engine.worker.join;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.time.SourceTime;
+import dev.tidewater.engine.time.Stamper;
+import dev.tidewater.engine.time.WatermarkRule;
+import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
+import dev.tidewater.engine.worker.join.JoinState.Summary;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Puts a row's changes in the order in which Kafka got them, within one call. They lie in several partitions, or are read by several ranges, if the
+ * table is behind a {@code keyBy}, has grown, or has several spellings of a key. So in a load or a backlog an older change can reach the join after a
+ * newer one.
+ *
+ * <p>Offsets order the changes of one partition. Those of two go by the windows in which they reached Kafka, and by their timestamps if these overlap.
+ */
+final class RowOrder {
+    /**
+     * A change of the row.
+     *
+     * @param origin with the partition and the offset, that of its {@link SourceMark}
+     * @param sentAfterMillis with the next, the {@linkplain SourceTime window} in which it reached Kafka
+     */
+    record Change(
+            int origin, long partition, long offset, long stampMillis, long sentAfterMillis, long arrivedByMillis) {
+        private boolean hasPartition() {
+            return partition != SourceMark.UNKNOWN_PARTITION;
+        }
+    }
+
+    /**
+     * The change that made the row what it is. Its offset is stored only with its partition.
+     *
+     * @param historyFromMillis the timestamp of the last change that every event sees. The {@link RowHistory} has nothing from before it
+     */
+    record Latest(Change change, long historyFromMillis) {
+        byte[] toBytes() {
+            ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + (change.hasPartition() ? 6 : 4) * Long.BYTES)
+                    .putInt(change.origin)
+                    .putLong(change.stampMillis)
+                    .putLong(change.sentAfterMillis)
+                    .putLong(change.arrivedByMillis)
+                    .putLong(historyFromMillis);
+            if (change.hasPartition()) {
+                out.putLong(change.partition).putLong(change.offset);
+            }
+            return out.array();
+        }
+
+        static Latest read(ByteBuffer in) {
+            int origin = in.getInt();
+            long stampMillis = in.getLong();
+            long sentAfterMillis = in.getLong();
+            long arrivedByMillis = in.getLong();
+            long historyFromMillis = in.getLong();
+            long partition = in.hasRemaining() ? in.getLong() : SourceMark.UNKNOWN_PARTITION;
+            long offset = in.hasRemaining() ? in.getLong() : -1;
+            return new Latest(
+                    new Change(origin, partition, offset, stampMillis, sentAfterMillis, arrivedByMillis),
+                    historyFromMillis);
+        }
+    }
+
+    private final Context context;
+    private final JoinRule rule;
+    private final ValueState<Latest> latest;
+    private final SourceTime source;
+    private final Change change;
+    private final boolean isDeletion;
+
+    private RowOrder(Context context, JoinRule rule, SourceTime source, SourceMark mark, boolean isDeletion) {
+        // A loaded change has given up its stamp, and has that for its call's time.
+        long stampMillis = source.hasStamp() ? source.stampMillis() : context.timestampMillis();
+        this.context = context;
+        this.rule = rule;
+        this.latest = context.state(JoinState.LATEST_CHANGE);
+        this.source = source;
+        this.change = new Change(
+                mark.origin(),
+                mark.partition(),
+                mark.offset(),
+                stampMillis,
+                source.sentAfterMillis(),
+                source.arrivedByMillis());
+        this.isDeletion = isDeletion;
+    }
+
+    /** For the call's change. It is empty if that does not say where it comes from. */
+    static Optional<RowOrder> of(Context context, JoinRule rule, SourceTime source, boolean isDeletion) {
+        return SourceMark.of(context).map(mark -> new RowOrder(context, rule, source, mark, isDeletion));
+    }
+
+    /** Deletes the note of a deleted row, once the table has delivered all that Kafka had at a time. */
+    static void onSettled(Context context, long millis) {
+        Latest last = context.state(JoinState.LATEST_CHANGE).get();
+        if (last != null && last.change.arrivedByMillis <= millis) {
+            context.state(JoinState.LATEST_CHANGE).clear();
+        }
+    }
+
+    boolean isOvertaken() {
+        Latest last = latest.get();
+        return last != null && isOvertakenBy(last.change);
+    }
+
+    private boolean isOvertakenBy(Change other) {
+        boolean arePlaced = change.hasPartition() && other.hasPartition();
+        if (arePlaced && change.partition == other.partition) {
+            // One sender's key keeps its order on the way here. An offset may be read again after a reset, or be used
+            // again after a loss.
+            return change.origin != other.origin
+                    && change.offset < other.offset
+                    && change.sentAfterMillis <= other.arrivedByMillis;
+        }
+        // Such a key has moved in a growth, and its earlier partition is read first. Only a writer that learnt late of
+        // the growth makes that wrong.
+        boolean keepsItsPlace = change.origin == other.origin && !(arePlaced && stampTellsArrival());
+        return keepsItsPlace
+                ? arePlaced && rule.isSurelyBefore(change.arrivedByMillis, other.sentAfterMillis)
+                : precedes(other.stampMillis, other.sentAfterMillis, other.arrivedByMillis);
+    }
+
+    /** A timestamp that lies before its window, or has none, may be the time from which a row is valid. */
+    private boolean stampTellsArrival() {
+        return source.stamper() == Stamper.BROKER
+                || (source.dating() == SourceTime.Dating.BY_WINDOW && change.sentAfterMillis != WatermarkRule.NONE);
+    }
+
+    /**
+     * Whether the call's change came before one of another partition. Of two with one timestamp a deletion comes first: a sender that respells a
+     * row deletes it and writes it again at once, whereas one that deletes it does so under the row's own spelling too.
+     */
+    private boolean precedes(long stampMillis, long sentAfterMillis, long arrivedByMillis) {
+        if (change.stampMillis < 0 || change.sentAfterMillis > arrivedByMillis) {
+            return false;
+        }
+        return rule.isSurelyBefore(change.arrivedByMillis, sentAfterMillis)
+                || change.stampMillis < stampMillis
+                || (change.stampMillis == stampMillis && isDeletion);
+    }
+
+    private boolean precedes(Map.Entry<Long, EarlierRow> other) {
+        EarlierRow row = other.getValue();
+        return precedes(EarlierRow.stampOf(other), row.sentAfterMillis(), row.replacedMillis());
+    }
+
+    /** Gives an overtaken change to the events that were sent between it and the next, and returns the summary that follows. */
+    Summary placeInHistory(byte[] value, Summary summary) {
+        Latest last = latest.get();
+        if (last == null || change.stampMillis < last.historyFromMillis) {
+            return summary;
+        }
+        if (!source.hasStamp()) {
+            latest.set(new Latest(last.change, change.stampMillis));
+        }
+        return RowHistory.of(context).insert(source, value, summary, this::precedes);
+    }
+
+    /** @param isInHistory whether the row that the change has replaced is kept */
+    void onApplied(boolean isInHistory, boolean hasRow) {
+        Latest last = latest.get();
+        long historyFromMillis = last == null ? -1 : last.historyFromMillis;
+        latest.set(new Latest(change, isInHistory ? historyFromMillis : change.stampMillis));
+        if (!hasRow) {
+            context.timers().set(new JoinTimer(JoinTimer.Kind.SETTLE, source.readMillis(), 0).toTimer());
+        }
+    }
+}
