@@ -152,6 +152,7 @@
 - [The controller's thresholds, in one place](decisions/the-controllers-thresholds.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
+- [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)

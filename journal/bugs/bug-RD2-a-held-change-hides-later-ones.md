@@ -1,6 +1,6 @@
 # RD2. A change that Kafka held up hides later changes of another spelling
 
-**Open.** Events of a backlog get a row that had been replaced before they were sent. The job is healthy.
+**Fixed.** Events of a backlog get a row that had been replaced before they were sent. The job is healthy.
 
 ## How it showed
 It was found in an outside test of 47b3386f1, on real processes. Two writers spelt a table's JSON keys differently. While the worker was away, one broker's followers stalled for 5 s. In two runs, 68 and 78 of about 1,930 events missed acknowledged changes, up to nine each. None did with one spelling, with `--by stamps`, or when the broker was killed instead.
@@ -8,8 +8,8 @@ It was found in an outside test of 47b3386f1, on real processes. Two writers spe
 ## Cause
 `RowSpellings.placeInHistory` files an overtaken change by its timestamp, so it lies among changes that arrived before it. `RowHistory.firstUnseen` assumes that all the changes which an event sees come first. It stops at the held one, and gives the row before that.
 
-## Test
-`OrderOfRowChangesTest.ABacklogWithAChangeThatKafkaHeldUp`. `alsoIfTheHeldChangeHasAnotherSpelling` is expected to fail, and passes with one spelling.
+## Fix
+`RowHistory.insert` finds the change's place by the rule that found it overtaken: by arrival, and then by timestamps. If that place lies after its timestamp, it is filed as out of order, as in a job that keeps up.
 
-## A way around it
-Have all writers spell keys alike, or give the join `order-join --by stamps` if their clocks are sound.
+## Test
+`OrderOfRowChangesTest.ABacklogWithAChangeThatKafkaHeldUp`.

@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -128,6 +129,21 @@ class JoinSpellingsTest {
         send("events", OWN, "use", 0);
 
         assertEachMeterGives("use gold");
+    }
+
+    @Test
+    void changesThatATestSendsOneByOneCountInThatOrderWhateverTheirTimestamps() {
+        start(Disruption.NONE, pipeline -> join(events(pipeline, JSON), tableOf(pipeline, JSON)));
+
+        send("rows", OWN, "basic", 0);
+        send("rows", OTHER, "gold", -1_000);
+        send("events", OWN, "use", 0);
+        assertEachMeterGives("use gold");
+
+        send("rows", OWN, "silver", 0);
+        send("rows", OTHER, null, 0);
+        send("events", OWN, "use", 0);
+        assertEachMeterGives("use none");
     }
 
     private void start(Disruption disruption, Consumer<Pipeline> describe) {

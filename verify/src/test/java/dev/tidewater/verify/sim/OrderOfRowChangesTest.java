@@ -14,6 +14,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import java.time.Duration;
@@ -54,12 +55,79 @@ class OrderOfRowChangesTest {
             assertThat(rows).containsOnly("second");
         }
 
+        @Test
+        void staysDeletedIfTheTombstoneComesSecond() {
+            startJoining();
+            halves(LOWER, UPPER).forEach(key -> write(ROWS, key, "first"));
+            writeEach(ROWS, halves(UPPER, LOWER), null);
+
+            assertThat(lookUpEachRow()).containsOnly("none");
+        }
+
         private List<String> rowsAfterRewriting(List<String> before, List<String> after) {
             startJoining();
             writeEach(ROWS, before, "first");
             before.forEach(key -> write(ROWS, key, null));
             writeEach(ROWS, after, "second");
             return lookUpEachRow();
+        }
+    }
+
+    @Nested
+    class ARowThatIsRespeltAcrossPartitionsInOneMillisecond extends Rows {
+        ARowThatIsRespeltAcrossPartitionsInOneMillisecond() {
+            super(joining(Spellings.ANY_CASE), 4);
+        }
+
+        @Test
+        void isFoundAfterABacklog() {
+            startJoining();
+            writeEach(ROWS, halves(LOWER, UPPER), "first");
+            whileTheWorkersAreAway(() -> {
+                halves(LOWER, UPPER).forEach(key -> write(ROWS, key, null));
+                writeEach(ROWS, halves(UPPER, LOWER), "second");
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("second");
+        }
+    }
+
+    /** Two ranges read the table's one partition, and each passes on the contracts of its own hashes. */
+    @Nested
+    class APartitionThatTwoWorkersRead extends Rows {
+        APartitionThatTwoWorkersRead() {
+            super(joiningARekeyedTable(), 1);
+        }
+
+        @Test
+        void ordersARowsChangesWhateverTheirTimestamps() {
+            startJoining();
+            cluster.ensureWorkers(4);
+            pass(10);
+            operator.client().command(new Command.Rescale(4), _ -> {});
+            pass(20);
+            assertThat(operator.status().orElseThrow().ranges())
+                    .filteredOn(range -> range.range().partition() == partitionIdOf(ROWS))
+                    .hasSizeGreaterThan(1);
+
+            long stampMillis = nowMillis();
+            for (String version : List.of("first", "second", "third")) {
+                long olderMillis = --stampMillis;
+                LOWER.forEach(customer ->
+                        write(only(ROWS), version + " contract of " + customer, customer + " " + version, olderMillis));
+            }
+            pass(3);
+
+            assertThat(lookUpEachRow()).containsOnly("third");
+        }
+
+        private int partitionIdOf(String stage) {
+            return operator.status().orElseThrow().stages().stream()
+                    .filter(each -> each.name().equals(stage))
+                    .findFirst()
+                    .orElseThrow()
+                    .ids()
+                    .firstPartition();
         }
     }
 
@@ -193,6 +261,19 @@ class OrderOfRowChangesTest {
             assertThat(lookUpEachRow()).containsOnly("third");
         }
 
+        @Test
+        void alsoOnceAJobOfLevelThreeHasBeenRaised() {
+            cluster.pinFeatureLevel(3);
+            startJoining();
+            LOWER.forEach(customer -> write(ROWS, "contract of " + customer, customer + " earlier"));
+            pass(3);
+            order(new Remedy.RaiseFeatureLevel(Optional.of(4)));
+            pass(10);
+            whileTheWorkersAreAway(this::changeEachRowThreeTimes);
+
+            assertThat(lookUpEachRow()).containsOnly("third");
+        }
+
         private void changeEachRowThreeTimes() {
             for (String version : List.of("first", "second", "third")) {
                 LOWER.forEach(customer -> write(ROWS, version + " contract of " + customer, customer + " " + version));
@@ -223,6 +304,27 @@ class OrderOfRowChangesTest {
 
             List<String> rows = lookUpEachRow();
             assertThat(rows).containsOnly("last");
+        }
+
+        /** Such a timestamp says from when the row is valid. */
+        @Test
+        void keepsOneWritersOrderThroughAFullStopIfItBackdatesAChange() {
+            startAndGrow();
+            whileAway(cluster.machines(), () -> {
+                LOWER.forEach(key -> write(only(ROWS), key, "replaced", nowMillis()));
+                pass(3);
+                LOWER.forEach(key -> write(partitionOf(ROWS, key), key, "last", nowMillis() - 3_600_000));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        @Test
+        void ordersTwoWritersByTheirTimestampsInAFullStop() {
+            startAndGrow();
+            whileAway(cluster.machines(), this::changeByEachWriter);
+
+            assertThat(lookUpEachRow()).containsOnly("last");
         }
 
         private void startAndGrow() {
