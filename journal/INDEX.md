@@ -593,10 +593,10 @@
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
 - [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
-- [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
-- [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
 - [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
+- [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
+- [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
