@@ -6,7 +6,6 @@ import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.JobTopology;
-import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.EndConfirmation;
 import dev.tidewater.engine.storage.checkpoint.LeaderEpochEnd;
@@ -105,7 +104,7 @@ public final class ConfirmedEnds implements InputProgress {
             ports.log().confirmPosition(layout.source(partition), answer -> {
                 openQuestions--;
                 if (answer instanceof Result.Ok<Position>(Position end)
-                        && !hasLostItsTail(each.input(), position, end)) {
+                        && !each.input().hasLostItsTail(position, end.offset())) {
                     each.ends.add(end.offset(), askedMillis);
                     windows.onConfirmed(partition, end, asked);
                     onAnswer.run();
@@ -118,11 +117,6 @@ public final class ConfirmedEnds implements InputProgress {
 
     public RecordWindows windows() {
         return windows;
-    }
-
-    /** If so, its position is past ends whose records it has not read. */
-    private static boolean hasLostItsTail(InputQueue input, long positionBefore, Position end) {
-        return end.offset() < positionBefore || input.reading() == RangeStatus.Reading.TRUNCATED;
     }
 
     @Override
