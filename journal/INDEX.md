@@ -248,6 +248,10 @@
 - [A9. An upgrade that wrote a join from its other side was accepted, and read stored orders as payments](bugs/bug-A9-sides-of-a-join.md)
 - [AC1. One input exhausted each worker's heap](bugs/bug-AC1-input-exhausts-the-heap.md)
 - [AC2. Nested empty Avro records hung a worker](bugs/bug-AC2-avro-empty-records.md)
+- [AU1. After a full stop or a restore, windows and timers see broadcast tables as of its end](bugs/bug-AU1-windows-of-a-full-stop-get-later-rows.md)
+- [AU2. In a gap, a sender whose clock was always a little slow misses changes](bugs/bug-AU2-a-clock-that-was-always-slow-misses-changes.md)
+- [AU3. After a node's clock has jumped, a `join` goes by timestamps](bugs/bug-AU3-a-join-goes-by-stamps-after-a-clock-jumps.md)
+- [AU4. An input that grows while no controller runs is in a gap, although its worker runs](bugs/bug-AU4-a-growth-with-no-controller-is-a-gap.md)
 - [B1. A broker with an empty disk became the leader, and the others erased their records](bugs/bug-B1-emptied-last-leader.md)
 - [B2. A broker with an old disk voted at once, and acknowledged events were erased](bugs/bug-B2-old-broker-disk.md)
 - [B3. A batch that a network cut held back was written again once the broker had forgotten its producer](bugs/bug-B3-held-back-batch.md)
@@ -320,10 +324,17 @@
 - [CM2. A few stalled output partitions stopped every range of a worker](bugs/bug-CM2-stalls-stop-every-range.md)
 - [CM3. A stall made a commit that was too large for the read quota, so a failover could not end](bugs/bug-CM3-commit-too-large-for-a-quota.md)
 - [CM4. A rescale while an output had too few replicas got the old owners fenced](bugs/bug-CM4-too-few-replicas-fence-workers.md)
+- [CN1. `rescale --wait` can exit with 0 in mid-move](bugs/bug-CN1-rescale-wait-ends-in-mid-move.md)
+- [CN2. A failover just before a shrink leaves the saved working set unused](bugs/bug-CN2-a-spare-hides-the-saved-working-set.md)
+- [CN3. At a scheduled growth, `wanted_machines` falls back for a moment](bugs/bug-CN3-wanted-machines-dips-at-a-scheduled-growth.md)
+- [CN4. A leader that is cut off from Kafka breaks reads through other nodes](bugs/bug-CN4-a-cut-off-leader-breaks-reads.md)
+- [CN5. A failure in a shrink leaves the job short of workers, while a sound one leaves](bugs/bug-CN5-a-failure-in-a-shrink-leaves-the-job-short.md)
 - [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
-- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
+- [CT10. Under load, a read shows entries that had expired at the offset that it names](bugs/bug-CT10-a-read-shows-entries-that-had-expired.md)
+- [CT11. Commands that print JSON pass a key's C1 control characters to the terminal](bugs/bug-CT11-control-characters-reach-the-terminal.md)
 - [CT12. An accepted upgrade stranded the keys that had a null](bugs/bug-CT12-an-upgrade-strands-keys.md)
+- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
 - [CT2b. `joinAsOf` loses rows and revives deleted ones if their keys have two spellings](bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md)
 - [CT3. Deleting a savepoint deleted the notes of its `copy-unread`](bugs/bug-CT3-deletion-takes-the-note-of-a-copy.md)
@@ -332,6 +343,9 @@
 - [CT5. The limit on waiting moves also refused `drain`](bugs/bug-CT5-queue-of-moves-refuses-a-drain.md)
 - [CT6. One offline partition of the journal kept a worker from joining](bugs/bug-CT6-offline-journal-keeps-workers-out.md)
 - [CT7. `certs` made its directory with mode 0755](bugs/bug-CT7-certs-directory-is-open.md)
+- [CT7b. A read of a re-keyed stage names another topic's offset](bugs/bug-CT7b-a-read-names-another-topics-offset.md)
+- [CT8. In a re-keyed stage, one blocked record prevents savepoints](bugs/bug-CT8-a-blocked-record-prevents-savepoints.md)
+- [CT9. In a re-keyed stage, `timers().isLate` can be false for a late event](bugs/bug-CT9-is-late-is-false-in-a-rekeyed-stage.md)
 - [CV1. A second step back of the clock undid a confirmed rescale](bugs/bug-CV1-second-step-back.md)
 - [CV2. A range that has just moved while it was quiet cannot go back](bugs/bug-CV2-no-going-back-after-a-quiet-move.md)
 - [CX1. One broker that was behind could hide an output's growth](bugs/bug-CX1-one-broker-hides-a-grown-output.md)
@@ -503,11 +517,17 @@
 - [K68. Faults and set-ups that no test has](bugs/bug-K68-faults-that-no-test-has.md)
 - [K7. A worker that was frozen together with its clocks published a result again, out of order](bugs/bug-K7-frozen-clocks.md)
 - [K9. An upgrade that renamed a record's field was accepted, and every total started from zero](bugs/bug-K9-renamed-field.md)
+- [KB3. A worker whose clock is 0.7 s fast spoils a join's restart](bugs/bug-KB3-a-fast-worker-spoils-a-joins-restart.md)
+- [KB5. Timers of very long keys with a shared prefix exhaust a restarted worker's heap](bugs/bug-KB5-timers-with-a-long-shared-prefix-exhaust-the-heap.md)
+- [KB6. An outage of Kafka of over three minutes stops a `join`](bugs/bug-KB6-a-long-outage-of-kafka-stops-a-join.md)
+- [KB7. One late record in a sparse backlog stops its partition](bugs/bug-KB7-a-straggler-stops-a-sparse-backlog.md)
+- [KB8. Recurring stalls of Kafka keep an idle window open, and `status` says healthy](bugs/bug-KB8-recurring-stalls-keep-an-idle-window-open.md)
 - [KN1. A `join` showed an event that was held up a row from after it](bugs/bug-KN1-held-up-event-sees-a-later-row.md)
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
 - [KN12. Some results depend on timing](bugs/bug-KN12-results-that-depend-on-timing.md)
 - [KN12a. A correction that has waited can show later ones too](bugs/bug-KN12a-corrections-that-show-later-records.md)
+- [KN12b. With a time field and `idleAfter`, timing decides which records see a table's late change](bugs/bug-KN12b-timing-decides-who-sees-a-late-change.md)
 - [KN1a. A `join` does not notice every late delivery](bugs/bug-KN1a-delivery-later-than-rows-are-kept.md)
 - [KN2. A pause changed a `join`'s answers if events had old timestamps](bugs/bug-KN2-old-stamps-in-a-backlog.md)
 - [KN20. With no controller and no store, an output's first result under another key waits](bugs/bug-KN20-first-scattered-result-waits.md)
@@ -526,6 +546,7 @@
 - [KN4e. After many batches of another range, a timer could see a later broadcast table](bugs/bug-KN4e-many-batches-of-another-range.md)
 - [KN4f. A timer in processing time made other calls see a later broadcast table](bugs/bug-KN4f-timers-in-processing-time.md)
 - [KN4g. A sender that had yet to learn of a growth made a backlog see a later broadcast table](bugs/bug-KN4g-a-sender-that-lags-behind-a-growth.md)
+- [KN4h. One event with an early timestamp gives all senders later broadcast rows in the next gap](bugs/bug-KN4h-one-early-stamp-gives-a-gap-later-rows.md)
 - [KN5. One wrong time made the rest of a backlog late](bugs/bug-KN5-one-wrong-time.md)
 - [KN6. With idleAfter, the events of a sender that cannot send become late](bugs/bug-KN6-senders-that-cannot-send.md)
 - [KN9. A new job could miss that its table had grown](bugs/bug-KN9-missed-growth.md)
@@ -582,13 +603,24 @@
 - [O3. A sound leader was deposed when Kafka turned slow](bugs/bug-O3-deposed-when-kafka-turns-slow.md)
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
+- [OD10. Moves give windows that wait for a blocked partition later broadcast rows](bugs/bug-OD10-moves-blur-the-steps-of-waiting-windows.md)
 - [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
+- [OD6. Behind an idle partition, a backlog sees later broadcast rows](bugs/bug-OD6-an-idle-table-gives-a-backlog-later-rows.md)
+- [OD7. Early results gave the closed windows of a backlog later broadcast rows](bugs/bug-OD7-early-results-give-closed-windows-later-rows.md)
+- [OD8. One event that came before its broadcast row gives a whole backlog later rows](bugs/bug-OD8-one-missing-row-gives-all-keys-later-rows.md)
+- [OD9. After a growth, a sender that used the old number of partitions gave other keys later broadcast rows](bugs/bug-OD9-a-stale-sender-gives-other-keys-later-rows.md)
 - [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
+- [OP3. After some restores, the backlog gets the latest broadcast rows](bugs/bug-OP3-a-restore-takes-its-backlog-for-a-backfill.md)
+- [OP6. This build's `status` fails against a node of 9d552cb60](bugs/bug-OP6-status-fails-against-an-older-node.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
+- [OS1. With Kafka 50 ms or more away, everything is a gap](bugs/bug-OS1-a-distant-kafka-makes-everything-a-gap.md)
+- [OS2. A request quota makes gaps](bugs/bug-OS2-a-request-quota-makes-gaps.md)
+- [OS3. Ticks that cannot be read are a gap, and nothing reports it](bugs/bug-OS3-unreadable-ticks-are-a-silent-gap.md)
+- [OS4. An input of about 2,000 partitions makes everything a gap](bugs/bug-OS4-a-wide-input-spoils-the-ticks.md)
 - [OX1. A new join got an empty table if a kept stage followed it](bugs/bug-OX1-new-join-gets-an-empty-table.md)
 - [OX2. An added table gave a kept join's backlog rows from its future](bugs/bug-OX2-added-table-moves-a-load.md)
 - [OX3. An import let a kept join go on with another table's rows](bugs/bug-OX3-import-gives-a-join-another-table.md)
@@ -604,17 +636,26 @@
 - [P2. A savepoint relied on the files of a job with a longer name](bugs/bug-P2-pool-of-a-longer-name.md)
 - [PB1. Deleted rows of a broadcast table came back at a worker's restart, if the table had gained partitions](bugs/bug-PB1-broadcast-rows-return-after-a-growth.md)
 - [PB10. An erasure that an upgrade added missed the timers from before the upgrade](bugs/bug-PB10-added-erasure-misses-timers.md)
+- [PB10b. The chart's network policy shuts out a store on port 80](bugs/bug-PB10b-the-network-policy-shuts-out-port-80.md)
 - [PB11. Windows that were open when an upgrade added `earlyEvery` gave no early result](bugs/bug-PB11-early-results-added-to-open-windows.md)
 - [PB12. A record that hung in an added partition ended one worker after another](bugs/bug-PB12-hang-in-an-added-partition.md)
 - [PB13. A forced skip of a timer that had gone kept every change of the graph from beginning](bugs/bug-PB13-forced-skip-never-spent.md)
 - [PB2. A skip behind `joinAsOf` dropped all of a key's records of that instant](bugs/bug-PB2-skip-drops-a-whole-instant.md)
+- [PB2b. State expires during a stop, although the backlog would have used it](bugs/bug-PB2b-state-expires-during-a-stop.md)
 - [PB3. After a skip of one result of a window `withUpdates()`, that window gave no more](bugs/bug-PB3-skipped-result-silences-a-window.md)
+- [PB3b. The autoscaler keeps growing a job that more workers cannot speed up](bugs/bug-PB3b-the-autoscaler-grows-for-shared-decoding.md)
 - [PB4. An upgrade could swap a join's sides if both came from one topic](bugs/bug-PB4-swapped-sides-of-one-topic.md)
+- [PB4b. `scale-pods` hangs on a dead connection to the API server](bugs/bug-PB4b-scale-pods-hangs-on-a-dead-connection.md)
 - [PB5. An import took an export for code whose join had its sides swapped](bugs/bug-PB5-import-swaps-a-joins-sides.md)
+- [PB5b. The chart silently changes a job's parameters that have no quotes](bugs/bug-PB5b-the-chart-changes-parameters.md)
 - [PB6. A job from an import rejected the older rows of a grown table](bugs/bug-PB6-import-of-a-grown-table.md)
+- [PB6b. In the chart, a new schedule replaces every worker](bugs/bug-PB6b-a-new-schedule-replaces-every-worker.md)
 - [PB7. A restore took a table's added partitions for a first load](bugs/bug-PB7-added-partition-taken-for-a-load.md)
+- [PB7b. In the chart, an upgrade with a bad config spoils the old pods too](bugs/bug-PB7b-a-refused-upgrade-spoils-the-old-pods.md)
 - [PB8. In a rolling upgrade that changed a window's size, new workers dropped what old ones had combined](bugs/bug-PB8-combined-records-dropped-in-an-upgrade.md)
+- [PB8b. An open transaction in a broadcast table stops lookups, and `status` does not name it](bugs/bug-PB8b-a-tables-open-transaction-stops-lookups-unnamed.md)
 - [PB9. After an interrupted change of the graph, `upgrade` said that nothing was changed](bugs/bug-PB9-interrupted-graph-change.md)
+- [PB9b. Records block if their topic's subject is an alias](bugs/bug-PB9b-a-subjects-alias-blocks-its-records.md)
 - [PC1. A partition went idle before a Java producer had left a silent broker](bugs/bug-PC1-idle-before-senders-reconnect.md)
 - [PC2. `--start latest` dropped the first half of a transaction that committed later](bugs/bug-PC2-latest-splits-a-transaction.md)
 - [PC3. `--start TIME` began at a transaction's marker, and counted older events](bugs/bug-PC3-time-starts-at-a-marker.md)
@@ -649,7 +690,11 @@
 - [RC1. A slow follower and a small limit on batches together make a job fall behind](bugs/bug-RC1-checks-that-ask-too-much.md)
 - [RC2. A comma in a broker's path scattered its data](bugs/bug-RC2-comma-in-a-brokers-path.md)
 - [RC3. A backlog of large records in one partition took over three minutes](bugs/bug-RC3-slow-backlog-of-large-records.md)
+- [RD1. A merge and a restart give a range that is behind later broadcast rows](bugs/bug-RD1-a-merge-and-a-restart-give-later-rows.md)
 - [RD2. A change that Kafka held up hides later changes of another spelling](bugs/bug-RD2-a-held-change-hides-later-ones.md)
+- [RD3. A follower's stall of 2 s stops a `join`](bugs/bug-RD3-a-followers-stall-stops-a-join.md)
+- [RD4. A dead broker stops a `join` that has two senders](bugs/bug-RD4-a-dead-broker-stops-a-join.md)
+- [RD5. Behind a `keyBy`, `status` says healthy for a while in an old backlog](bugs/bug-RD5-an-old-backlog-passes-for-healthy.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
 - [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)
@@ -680,6 +725,9 @@
 - [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
+- [SX1. A scan cannot pass a key of 50 kB](bugs/bug-SX1-a-scan-cannot-pass-a-long-key.md)
+- [SX4. A growth stalls, and then blocks, if a broadcast table has a long history](bugs/bug-SX4-a-loading-worker-is-given-ranges.md)
+- [SX5. A walk over a map can take quadratic time, and count as hung](bugs/bug-SX5-a-walk-after-many-puts-is-quadratic.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)
@@ -830,6 +878,10 @@
 - [US14. A few milliseconds between a node's two clocks gave a join a later row](bugs/bug-US14-short-leap-undoes-a-joins-order.md)
 - [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [UW1. A held record's dead letter was an internal frame](bugs/bug-UW1-a-held-records-dead-letter.md)
+- [UW2. An accepted upgrade that gives a source its first state blocks every partition](bugs/bug-UW2-a-first-state-blocks-every-partition.md)
+- [UW3. The advice for a re-keyed function's first timer ends in a blocked job](bugs/bug-UW3-advice-for-a-first-timer-ends-in-a-blocked-job.md)
+- [UW4. The topic that Tidewater makes for a broadcast table keeps its changes for only an hour](bugs/bug-UW4-a-tables-topic-keeps-only-an-hour.md)
+- [UW5. The advice for starting a stopped job with a new graph hangs](bugs/bug-UW5-a-new-graph-for-a-job-that-is-down.md)
 - [V1. One slow request ran every worker out of memory](bugs/bug-V1-answers-behind-a-slow-request.md)
 - [V2. A spare's warm-up shared objects with the real job](bugs/bug-V2-warm-up-shares-objects.md)
 - [V3. After a move or a pause, a key's old request can end after its later ones](bugs/bug-V3-old-request-after-a-move.md)
@@ -842,6 +894,8 @@
 - [W1. A reader's key can make a trusting codec exhaust a node's heap](bugs/bug-W1-readers-key-reaches-the-codec.md)
 - [W251. A skip of all late records dropped those that the dead letters could have taken](bugs/bug-W251-late-records-dropped-by-a-skip.md)
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
+- [WD1. Writing a large broadcast table again blocks a job that keeps up](bugs/bug-WD1-reloading-a-broadcast-table-blocks-the-job.md)
+- [WD2. A wide job falls ever further behind if its broadcast table changes often](bugs/bug-WD2-a-wide-job-falls-behind-a-busy-table.md)
 - [WR1. A restart of a wide job with a `keyBy` waited for minutes](bugs/bug-WR1-a-wide-restart-runs-out-of-room.md)
 - [WV1. With a broadcast table, timers that asked early repeated their requests](bugs/bug-WV1-early-requests-and-broadcast-tables.md)
 - [WV2. A correction overtook its closing result if its window was chained to a `reduce`](bugs/bug-WV2-correction-from-a-chained-window.md)

@@ -1,6 +1,6 @@
 # E5. A view that is too large times out before it is refused
 
-**Stated.** What is left no reader can know in time. [The guarantees](../../docs/guarantees.md#three-waits) state the rule.
+**Open.** The very first read cannot know a view's size in time. But a refusal is kept only by the worker that found it, which is our choice, so each move or failover begins the timeouts again.
 
 Rank 3, broken promise. A view that is too large gets 503, and not its 400, until its owner has loaded all of it once, so on busy workers that keep moving or failing it may never be refused. Keep views small, and read large state by name.
 
@@ -22,7 +22,7 @@ A view that has shrunk, and is still slow to load, is refused until one load of 
 
 ## Test
 `LargeViewTest.aBusyWorkerSaysThatItIsTooLarge` and `soDoesOneThatIsAskedAgainWhileItLoads`, in which each task waits 200 ms, fail without the fix. `aViewThatHasShrunkIsAnsweredAtOnce` checks that a kept refusal hides no answer.
-`aFirstReaderWhoseTimeRunsOutIsToldOnlyThat` asserts the rule.
+`aFirstReaderWhoseTimeRunsOutIsToldOnlyThat` asserts what a first reader gets, and `aRefusalOutlastsAMoveOfItsKey` is expected to fail.
 
 ## Why the rest stays
 A view is the job's own code. One that has read 30 of 40 MB may go on to return them all, or their count, which is a right answer of a few bytes. To refuse it by what it has read would refuse the second too.

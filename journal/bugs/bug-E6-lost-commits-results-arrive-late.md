@@ -1,6 +1,6 @@
 # E6. A lost commit's results that arrive after the check are doubled
 
-**Stated.** What is left needs Kafka to lose a commit that it had acknowledged. To close it would cost every restart of a whole cluster five minutes, so [the guarantees](../../docs/guarantees.md#two-limits-that-we-chose) state it as a choice. [The argument was checked](../decisions/what-the-job-cannot-know.md) by a reader who had not written it.
+**Stated.** What is left needs Kafka to lose a commit that it had acknowledged. To close it would cost every restart of a whole cluster five minutes, so [the guarantees](../../docs/guarantees.md#limits-that-we-chose) state it as a choice. [The argument was checked](../decisions/what-the-job-cannot-know.md) by a reader who had not written it.
 
 ## How it showed
 It was noted by a reviewer, in an attack on [K12](bug-K12-lost-journal-tail.md), and then staged in the simulator. A worker was paused with the count 3 on its way, and its journal lost that commit. A spare published the 3, and the first batch arrived 15 s late. The output had 1, 2, 3, 3, and `status` named no problem.

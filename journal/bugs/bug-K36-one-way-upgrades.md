@@ -1,6 +1,6 @@
 # K36. In a one-way upgrade, ranges wait if every new worker dies, and the upgrade cannot be undone
 
-**Stated.** No choice of owner can close it. [The guarantees](../../docs/guarantees.md#three-waits) state the rule.
+**Stated.** No choice of owner can close it. [The guarantees](../../docs/guarantees.md#a-one-way-upgrade) state the rule.
 
 Rank 3, outage. If every worker with the new code dies during an upgrade that adds a state, a field or a format, its ranges wait until another starts, and a new format can be undone only from a savepoint. Have something restart dead workers, and take a savepoint before an upgrade by hand.
 

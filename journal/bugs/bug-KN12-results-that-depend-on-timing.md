@@ -1,6 +1,6 @@
 # KN12. Some results depend on timing
 
-**Fixed.** At feature level 3, the log alone decides whether a late record is in a window's closing result or in a correction. What idleness does to a table's late change is [a stated choice](../../docs/guarantees.md#two-limits-that-we-chose).
+**Fixed.** At feature level 3, the log alone decides whether a late record is in a window's closing result or in a correction. What idleness does to a table's late change is still open, as [KN12b](bug-KN12b-timing-decides-who-sees-a-late-change.md).
 
 Listed in an outside reading of d85756c7. All three of its parts have since been reproduced.
 

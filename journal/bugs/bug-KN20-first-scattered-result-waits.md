@@ -1,6 +1,6 @@
 # KN20. With no controller and no store, an output's first result under another key waits
 
-**Stated.** With no controller and no store, an output's first result under another key than its event's waits until one of them is back. To close it would cost either a silent repeat or a far longer outage. [The guarantees](../../docs/guarantees.md#three-waits) state the rule.
+**Open.** With no controller and no store, an output's first result under another key than its event's waits until one of them is back. To close it would cost either a silent repeat or a far longer outage. So the wait is our choice, and breaks the promise that results flow with no controller.
 
 ## How it showed
 Listed in an outside reading of d85756c7. f82a90be did not wait.
@@ -22,4 +22,4 @@ We had first meant to put the note in the control log, whose leader reads every 
 A topic that is flushed at each write would outlast a power cut, but not an unclean election or a lost disk, which the check also covers.
 
 ## Test
-`OutputScopeTest.withNeitherAControllerNorTheStoreTheFirstResultForAnotherPartitionWaitsForOneOfThem` asserts the rule. `withNoStoreEitherItWaitsAndSoIsNotRepeated` shows what the wait protects.
+`OutputScopeTest.withNeitherAControllerNorTheStoreTheFirstResultForAnotherPartitionWaitsForOneOfThem` asserts the wait, and `thatResultNeedsNeither` is expected to fail. `withNoStoreEitherItWaitsAndSoIsNotRepeated` shows what the wait protects.

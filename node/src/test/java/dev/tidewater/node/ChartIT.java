@@ -225,6 +225,11 @@ class ChartIT {
 
     /** It sees neither the developer's clusters nor their settings for Helm. */
     private Run helm(String command, String... options) {
+        return helm(helm, directory, command, options);
+    }
+
+    /** It uses no cluster, cache or settings but those in the directory. */
+    static Run helm(Path helm, Path directory, String command, String... options) {
         String own = directory.resolve("helm").toString();
         Stream<Object> release = Stream.of(command, "metering", CHART, "--namespace=" + ControlPlane.NAMESPACE);
         return new Run(

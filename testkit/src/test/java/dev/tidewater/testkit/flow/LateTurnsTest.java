@@ -13,6 +13,7 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.WindowUpdate;
 import dev.tidewater.api.flow.Windows;
 import dev.tidewater.api.spi.StoredFormats;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Keys;
 import dev.tidewater.testkit.Disruption;
 import java.time.Duration;
@@ -290,6 +291,14 @@ class LateTurnsTest {
 
         assertThat(calm).containsExactly("k none");
         assertThat(behind).containsExactly("k 10");
+    }
+
+    @Test
+    void aJobThatIsBehindGivesTheSameRowsAcrossALateChange() {
+        List<String> calm = joinedAcrossALateChange(300);
+        List<String> behind = joinedAcrossALateChange(50);
+
+        KnownBug.expectFailure("KN12b", "\"k 10\"", () -> assertThat(behind).isEqualTo(calm));
     }
 
     /** Its records have no codec, and its aggregate cannot merge. */

@@ -450,7 +450,8 @@ class DeadlyDryCallsTest extends StagedCounts {
         assertThat(problems()).isEmpty();
 
         send("ann", 0);
-        // Its time leaps by minutes. If one read brought the older records with it, the range would rightly ask about that.
+        // Its time leaps by minutes. If one read brought the older records with it, the range would rightly ask about
+        // that.
         pass(1);
         IntStream.range(0, KEYS).forEach(key -> send("k" + key, -5_000));
         pass(10);

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.ReadAnswer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -95,6 +97,24 @@ class LargeViewTest extends StagedCounts {
         assertThat(answers.subList(20, answers.size()))
                 .isNotEmpty()
                 .allMatch(answer -> answer.toString().contains(ReadAnswer.TOO_LARGE));
+    }
+
+    @Test
+    void aRefusalOutlastsAMoveOfItsKey() {
+        taskDelayMillis = 200;
+        assertThat(readThrice()).contains(ReadAnswer.TOO_LARGE);
+        String owner = cluster.workers().getFirst().workerId();
+        cluster.addWorker("heir");
+        pass(5);
+        operator.client().command(new Command.Drain(owner), _ -> {});
+        pass(30);
+
+        List<Result<ReadAnswer>> answers = new ArrayList<>();
+        operator.client().read(Codecs.STRING.encode("key"), false, answers::add);
+        pass(30);
+
+        KnownBug.expectFailure(
+                "E5", "in time", () -> assertThat(answers.toString()).contains(ReadAnswer.TOO_LARGE));
     }
 
     @Test

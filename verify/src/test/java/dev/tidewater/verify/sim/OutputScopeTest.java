@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Position;
 import dev.tidewater.engine.protocol.Command;
@@ -183,6 +184,18 @@ class OutputScopeTest extends StagedCounts {
         mendTheStore.run();
         pass(30);
         assertThat(resultsIn(1)).isOne();
+    }
+
+    @Test
+    void thatResultNeedsNeither() {
+        stopTheControllers();
+        world.weather().raise(Weather.Mishap.STORE_ERROR, 1);
+
+        emit(0, 1);
+        pass(30);
+
+        KnownBug.expectFailure(
+                "KN20", "but was: 0", () -> assertThat(resultsIn(1)).isOne());
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.Settings;
 import dev.tidewater.verify.sim.cluster.Machine;
 import dev.tidewater.verify.sim.ports.SimPartition;
@@ -57,6 +58,31 @@ abstract class StagedResults extends StagedCounts {
     SimPartition partitionOf(String topic, String key) {
         List<SimPartition> partitions = cluster.kafka().partitions(topic);
         return partitions.get(scenario.partitionOf(key, partitions.size()));
+    }
+
+    String keyIn(int partition, int partitions) {
+        return keys(100).stream()
+                .filter(key -> scenario.partitionOf(key, partitions) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    JobStatus status() {
+        return operator.status().orElseThrow();
+    }
+
+    List<String> busyWorkers() {
+        return status().workers().stream()
+                .filter(worker -> worker.role() == JobStatus.Role.ACTIVE)
+                .map(worker -> worker.info().id())
+                .toList();
+    }
+
+    Machine worker(String id) {
+        return cluster.workers().stream()
+                .filter(machine -> machine.workerId().equals(id))
+                .findFirst()
+                .orElseThrow();
     }
 
     List<String> results() {

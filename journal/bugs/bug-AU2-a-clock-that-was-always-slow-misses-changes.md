@@ -1,0 +1,15 @@
+# AU2. In a gap, a sender whose clock was always a little slow misses changes
+
+**Open.** The job has seen that clock for long enough to allow for it, and is healthy.
+
+## How it showed
+It was found in an outside test of 47b3386f1, on real processes. One of two senders had always been 300 ms slow, and sent an event in answer to each change of a broadcast table. After a full stop, all 30 of its lookups missed the change. At 500 ms none did.
+
+## Cause
+In a gap, a lookup allows for the error that senders' clocks had before. For errors under 0.4 s, `SteadySkew.onPromptEvent` takes the least delay of all events, so one sound sender hides the slow one.
+
+## Test
+`GapsInTheTicksTest.norAfterAFullStop` is expected to fail. It passes if the controllers run on.
+
+## A way around it
+Leave a controller running, or give both topics `LogAppendTime`.

@@ -1,0 +1,15 @@
+# KN4h. One event with an early timestamp gives all senders later broadcast rows in the next gap
+
+**Open.** Their clocks are right, and the job is healthy. It is what remains of [KN4a](bug-KN4a-merged-partitions-see-a-later-table.md).
+
+## How it showed
+It was found in an outside audit of 47b3386f1. In the simulator, one event was 30 s old when it reached Kafka. After a full stop, all 20 lookups of another key saw later rows.
+
+## Cause
+A backlog does not show which sender stamped a record. So that a slow one misses no change, every lookup in a gap gets the allowance for the worst clock of the ten minutes before. An attempt to keep that allowance by key failed, as KN4a's page tells.
+
+## Test
+`GapsInTheTicksTest.alsoIfOneEventBeforeItWasStampedEarly` is expected to fail. It passes without that event.
+
+## A way around it
+Leave a controller running, or give both topics `LogAppendTime`.

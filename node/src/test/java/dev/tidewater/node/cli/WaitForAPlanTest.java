@@ -1,0 +1,107 @@
+package dev.tidewater.node.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.Address;
+import dev.tidewater.engine.protocol.JobStatus;
+import dev.tidewater.node.document.Json;
+import dev.tidewater.node.document.Planned;
+import dev.tidewater.node.document.Status;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.junit.jupiter.api.Test;
+
+/** {@code rescale --wait} against a node whose statuses are scripted. */
+class WaitForAPlanTest {
+    private static final long ORDERED = 3;
+
+    /** Each status has the next of these, until the last. */
+    private final Deque<JobStatus.Plan> plans = new ConcurrentLinkedDeque<>();
+
+    @Test
+    void itEndsOnceThePlanHasFinished() throws IOException {
+        assertThat(claimsSuccessInMidMove(ORDERED)).isFalse();
+    }
+
+    @Test
+    void alsoIfALateWorkerCausesAnotherPlan() throws IOException {
+        boolean claims = claimsSuccessInMidMove(ORDERED + 1);
+
+        KnownBug.expectFailure(
+                "CN1",
+                "in mid-move",
+                () -> assertThat(claims)
+                        .as("whether it exits with 0 in mid-move")
+                        .isFalse());
+    }
+
+    private boolean claimsSuccessInMidMove(long lastPlan) throws IOException {
+        plans.addAll(List.of(
+                plan(ORDERED - 1, true),
+                plan(ORDERED, false),
+                plan(lastPlan, false),
+                plan(lastPlan, false),
+                plan(lastPlan, true)));
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/v1/rescale", exchange -> send(exchange, new Planned(ORDERED, 6, 1 << 20, 1)));
+        node.createContext(
+                "/v1/status",
+                exchange -> send(exchange, statusWith(plans.size() > 1 ? plans.remove() : plans.element())));
+        node.start();
+        try {
+            int code = Commands.execute(
+                    "rescale",
+                    "4",
+                    "--wait",
+                    "--url",
+                    "http://127.0.0.1:" + node.getAddress().getPort());
+            assertThat(plans).as("the statuses that were not asked for").hasSizeLessThan(3);
+            return code == 0 && plans.size() > 1;
+        } finally {
+            node.stop(0);
+        }
+    }
+
+    private static JobStatus.Plan plan(long number, boolean isFinished) {
+        return new JobStatus.Plan(
+                number, "rescale to 4", 0, isFinished, isFinished ? 0 : 6, isFinished ? 0 : 1 << 20, 6, 0);
+    }
+
+    private static Status statusWith(JobStatus.Plan plan) {
+        JobStatus status = new JobStatus(
+                "job",
+                new Address("host:0"),
+                List.of(),
+                4,
+                new JobStatus.Capacity("by hand", 4, Optional.empty()),
+                true,
+                plan,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                Optional.empty(),
+                List.of(),
+                Optional.empty());
+        return Status.of(status, 0, "kafka:9092", "http://host:0");
+    }
+
+    private static void send(HttpExchange exchange, Record document) throws IOException {
+        exchange.getRequestBody().readAllBytes();
+        byte[] body = Json.write(document);
+        exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, body.length);
+        try (exchange) {
+            exchange.getResponseBody().write(body);
+        }
+    }
+}

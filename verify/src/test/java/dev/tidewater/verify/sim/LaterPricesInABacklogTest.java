@@ -1,0 +1,256 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.StagedCounts.INPUT;
+import static dev.tidewater.verify.sim.StagedLookups.PRICE;
+import static dev.tidewater.verify.sim.StagedLookups.PRICES;
+import static dev.tidewater.verify.sim.StagedLookups.assertNone;
+import static dev.tidewater.verify.sim.StagedResults.RESULTS;
+import static dev.tidewater.verify.sim.StagedResults.ROWS;
+import static dev.tidewater.verify.sim.StagedResults.TEXT;
+import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.EventTime;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.WindowUpdate;
+import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.keyspace.Keys;
+import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.StagedLookups.Priced;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** All clocks are right and a controller sees every record arrive, so each lookup of a backlog must see the broadcast table of its own time. */
+class LaterPricesInABacklogTest {
+    private static final String LATER = "results with a later price";
+    private static final String BLOCKS = "blocks";
+
+    private final AtomicBoolean isMended = new AtomicBoolean();
+
+    @Test
+    void anIdleTableBeforeTheLookupChangesNoPriceInCalm() {
+        assertNone(pricedBehindAnIdleTable((_, sends) -> sends.run()));
+    }
+
+    @Test
+    void norInABacklog() {
+        List<Priced> wrong = pricedBehindAnIdleTable(StagedResults::whileTheWorkersAreAway);
+
+        KnownBug.expectFailure("OD6", LATER, () -> assertNone(wrong));
+    }
+
+    @Test
+    void anEventThatFindsItsRowLeavesOtherKeysTheirPrices() {
+        assertNone(pricedAfterANewcomer(true));
+    }
+
+    @Test
+    void soDoesOneThatCameBeforeItsRow() {
+        List<Priced> wrong = pricedAfterANewcomer(false);
+
+        KnownBug.expectFailure("OD8", LATER, () -> assertNone(wrong));
+    }
+
+    @Test
+    void afterAGrowthEachKeyHasItsPrice() {
+        assertNone(pricedAfterAGrowth(true));
+    }
+
+    @Test
+    void alsoIfOneSenderStillUsesTheOldNumberOfPartitions() {
+        assertNone(pricedAfterAGrowth(false));
+    }
+
+    @Test
+    void earlyResultsLeaveEachClosedWindowItsPrice() {
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(pipeline -> StagedLookups.timedEvents(pipeline)
+                .byKey()
+                .window(Windows.tumbling(Duration.ofSeconds(1)))
+                .withUpdates()
+                .earlyEvery(Duration.ofMillis(1))
+                .aggregate("window", Aggregate.count())
+                .map(update -> update.kind() == WindowUpdate.Kind.EARLY
+                        ? "0"
+                        : "" + (update.endMillis() + StagedLookups.HALF_A_ROUND_MILLIS))));
+        job.start();
+        // The backlog must take many reads, and so longer than the interval.
+        String padding = " " + "x".repeat(10_000);
+        job.whileTheWorkersAreAway(() -> job.rounds(
+                20, () -> IntStream.range(0, 100).forEach(_ -> job.write(INPUT, "key", job.nowMillis() + padding))));
+
+        List<Priced> closed = job.priced(job.results().size()).stream()
+                .filter(result -> result.dueMillis() > 0)
+                .skip(3)
+                .toList();
+        assertThat(closed).hasSize(19).noneMatch(Priced::isLater).noneMatch(Priced::hasMissedAChange);
+    }
+
+    @Test
+    void windowsThatWaitedForABlockedPartitionHaveTheirPrices() {
+        assertNone(pricedAfterABlock(0));
+    }
+
+    @Test
+    void alsoIfTheirRangeMovedMeanwhile() {
+        List<Priced> wrong = pricedAfterABlock(8);
+
+        KnownBug.expectFailure("OD10", LATER, () -> assertNone(wrong));
+    }
+
+    @Test
+    void aRangeThatIsBehindKeepsItsPricesThroughARestart() {
+        assertNone(pricedAfterARestart(false));
+    }
+
+    @Test
+    void alsoIfItWasMergedWithOneThatIsAhead() {
+        List<Priced> wrong = pricedAfterARestart(true);
+
+        KnownBug.expectFailure("RD1", LATER, () -> assertNone(wrong));
+    }
+
+    /** An event is joined once the next has moved the watermark, so its price may be that of a few rounds later. */
+    private static List<Priced> pricedBehindAnIdleTable(BiConsumer<StagedLookups, Runnable> during) {
+        EventTime<String> idling = EventTime.<String>ofRecords(Duration.ZERO)
+                .idleAfter(Duration.ofSeconds(1))
+                .lateTo("late-plans");
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(pipeline -> StagedLookups.timedEvents(pipeline)
+                .byKey()
+                .joinAsOf(
+                        "plan",
+                        pipeline.table(Job.reading("plans", TEXT, TEXT).eventTime(idling)),
+                        (event, _) -> event)));
+        job.write("plans", "key", "plan");
+        job.start();
+        job.rounds(60);
+        during.accept(job, () -> job.rounds(40));
+        job.pass(10);
+        return job.priced(102).stream()
+                .skip(63)
+                .filter(result -> result.priceMillis() > result.dueMillis() + 5_000)
+                .toList();
+    }
+
+    /** The function throws while an event's row is missing. Many more keys follow that event than a range keeps apart. */
+    private static List<Priced> pricedAfterANewcomer(boolean isItsRowFirst) {
+        Pipeline pipeline = new Pipeline();
+        StagedLookups.events(pipeline)
+                .join(
+                        PRICES,
+                        event -> event.equals("new") ? "new" : PRICE,
+                        (event, row) -> event + " " + row.orElseThrow())
+                .filter(result -> !result.startsWith("new"))
+                .to(RESULTS, _ -> "key");
+        StagedLookups job = new StagedLookups(pipeline.job());
+        job.start();
+        Iterator<String> keys = StagedResults.keys(10_000).iterator();
+        job.whileTheWorkersAreAway(() -> {
+            job.write(isItsRowFirst ? ROWS : INPUT, "new", "new");
+            job.pass(1);
+            job.write(isItsRowFirst ? INPUT : ROWS, "new", "new");
+            job.rounds(10, () -> IntStream.range(0, 1_000).forEach(_ -> job.use(keys.next())));
+        });
+        return job.mispriced(10_003);
+    }
+
+    /** Two senders have keys of their own, and many more than a range keeps apart. */
+    private static List<Priced> pricedAfterAGrowth(boolean doBothKnow) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricingEvents());
+        job.start();
+        job.order(new Remedy.FollowInput(INPUT, List.of(2)));
+        job.cluster.kafka().grow(INPUT, 2);
+        job.pass(30);
+        Iterator<String> keys = StagedResults.keys(40_000).iterator();
+        job.whileTheWorkersAreAway(() -> job.rounds(20, () -> {
+            for (int i = 0; i < 1_000; i++) {
+                job.use(keys.next());
+                String key = keys.next();
+                job.write(
+                        doBothKnow ? job.partitionOf(INPUT, key) : job.only(INPUT),
+                        key,
+                        "" + job.nowMillis(),
+                        job.nowMillis());
+            }
+        }));
+        return job.mispriced(40_003);
+    }
+
+    /** One of two partitions is blocked for 80 s, in which the price changes 20 times a second. A price may be that of the next tick. */
+    private List<Priced> pricedAfterABlock(int moves) {
+        StagedLookups job = new StagedLookups(StagedLookups.pricing(pipeline -> StagedLookups.timedEvents(pipeline)
+                .filter(this::isSound)
+                .keyBy(_ -> "all", TEXT, TEXT)
+                .window(Windows.tumbling(Duration.ofMillis(100)))
+                .aggregate("window", Aggregate.count())
+                .map(window -> "" + window.endMillis())));
+        job.cluster.kafka().grow(INPUT, 2);
+        job.setThePrice();
+        job.startOneWorker();
+        job.passMillis(Math.floorMod(-job.nowMillis(), 1_000));
+        List<String> keys = List.of(job.keyIn(0, 2), job.keyIn(1, 2));
+        for (int step = 0; step < 1_700; step++) {
+            job.setThePrice();
+            keys.forEach(job::use);
+            if (step == 100) {
+                job.write(INPUT, keys.getFirst(), job.nowMillis() + " " + BLOCKS);
+            }
+            if (step % 160 == 0 && step >= 320 && step < 320 + 160 * moves) {
+                String owner = job.busyWorkers().getFirst();
+                job.cluster.addWorker("heir" + step);
+                job.world
+                        .timeline()
+                        .after(3 * SECONDS, () -> job.operator.client().command(new Command.Drain(owner), _ -> {}));
+            }
+            job.passMillis(50);
+        }
+        isMended.set(true);
+        job.pass(90);
+        return job.priced(849).stream()
+                .filter(result -> result.priceMillis() > result.dueMillis() + 600)
+                .toList();
+    }
+
+    /** One half of a partition is blocked, while the other goes on. */
+    private List<Priced> pricedAfterARestart(boolean isMerged) {
+        StagedLookups job = new StagedLookups(
+                StagedLookups.pricing(pipeline -> StagedLookups.events(pipeline).filter(this::isSound)));
+        job.start();
+        job.operator.client().command(new Command.Split(Optional.empty()), _ -> {});
+        job.pass(10);
+        String behind = keyInHalf(0);
+        job.write(INPUT, behind, job.nowMillis() + " " + BLOCKS);
+        job.rounds(10, () -> List.of(behind, keyInHalf(1)).forEach(job::use));
+        if (isMerged) {
+            job.operator.client().command(new Command.Merge(Optional.empty()), _ -> {});
+        }
+        job.pass(20);
+        assertThat(job.operator.status().orElseThrow().ranges()).hasSize(isMerged ? 1 : 2);
+        job.whileTheWorkersAreAway(() -> isMended.set(true));
+        return job.mispriced(23);
+    }
+
+    /** A blocking event is dropped once the job is mended. */
+    private boolean isSound(String event) {
+        if (event.endsWith(BLOCKS) && !isMended.get()) {
+            throw new IllegalStateException("the job has not been mended");
+        }
+        return !event.endsWith(BLOCKS);
+    }
+
+    private static String keyInHalf(int half) {
+        return StagedResults.keys(100).stream()
+                .filter(key -> Keys.hash(TEXT.encode(key)) / (Keys.HASH_LIMIT / 2) == half)
+                .findFirst()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,178 @@
+package dev.tidewater.verify.sim;
+
+import static dev.tidewater.verify.sim.StagedCounts.INPUT;
+import static dev.tidewater.verify.sim.StagedResults.RESULTS;
+import static dev.tidewater.verify.sim.StagedResults.ROWS;
+import static dev.tidewater.verify.sim.StagedResults.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Windows;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimKafka;
+import dev.tidewater.verify.sim.world.Weather;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Every sender and every clock is sound, so the job must go on with no operator. */
+class NeedlessQuestionsTest {
+    private static final long PERIOD_MILLIS = Duration.ofMinutes(15).toMillis();
+
+    @Test
+    void aJoinGoesOnAfterAFollowersBriefStall() {
+        assertThat(problemsAfterFollowersStallFor(100)).isEmpty();
+    }
+
+    @Test
+    void alsoAfterOneOfTwoSeconds() {
+        List<String> problems = problemsAfterFollowersStallFor(2_000);
+
+        KnownBug.expectFailure("RD3", "order-join", () -> assertThat(problems).isEmpty());
+    }
+
+    @Test
+    void aJoinGoesOnAfterABrokerHasDied() {
+        assertThat(problemsAfterABrokerDies(6)).isEmpty();
+    }
+
+    @Test
+    void alsoIfOneSenderTakesHalfAMinuteToNotice() {
+        List<String> problems = problemsAfterABrokerDies(30);
+
+        KnownBug.expectFailure("RD4", "order-join", () -> assertThat(problems).isEmpty());
+    }
+
+    @Test
+    void aJoinGoesOnAfterAnOutageOfKafka() {
+        assertThat(problemsAfterAnOutageOf(100)).isEmpty();
+    }
+
+    @Test
+    void alsoAfterOneOfMoreThanThreeMinutes() {
+        List<String> problems = problemsAfterAnOutageOf(200);
+
+        KnownBug.expectFailure("KB6", "order-join", () -> assertThat(problems).isEmpty());
+    }
+
+    @Test
+    void aStragglerAmongSparseReadingsIsLate() {
+        assertThat(problemsAfterAStraggler((_, sends) -> sends.run())).isEmpty();
+    }
+
+    @Test
+    void alsoInABacklog() {
+        List<String> problems = problemsAfterAStraggler(StagedResults::whileTheWorkersAreAway);
+
+        KnownBug.expectFailure("KB7", "believe-time", () -> assertThat(problems).isEmpty());
+    }
+
+    private static List<String> problemsAfterFollowersStallFor(long millis) {
+        Joining job = new Joining();
+        Runnable mend = job.cluster.kafka().stallReplicationOf(new Partition(INPUT, 0));
+        job.only(INPUT).writeStray(new Entry(TEXT.encode("key"), TEXT.encode("event"), List.of()));
+        job.passMillis(millis / 2);
+        job.write(ROWS, "key", "second");
+        job.passMillis(millis / 2);
+        mend.run();
+        return job.problemsAtLast();
+    }
+
+    /** One sender reaches the new leader after 4 s. The other keeps an event until its request has timed out. */
+    private static List<String> problemsAfterABrokerDies(int timeoutSeconds) {
+        Joining job = new Joining();
+        Runnable revive = job.cluster
+                .kafka()
+                .broker(SimKafka.brokerOf(new Partition(INPUT, 0)))
+                .lose();
+        job.pass(4);
+        revive.run();
+        job.write(INPUT, "key", "event");
+        job.pass(timeoutSeconds - 6);
+        long sentMillis = job.nowMillis();
+        job.pass(1);
+        job.write(ROWS, "key", "second");
+        job.pass(1);
+        job.deliverEventOf(sentMillis);
+        return job.problemsAtLast();
+    }
+
+    /** The table's sender is back at once, and that of the events 5 s later. */
+    private static List<String> problemsAfterAnOutageOf(int seconds) {
+        Joining job = new Joining();
+        Set<String> hosts = job.cluster.machines().stream().map(Machine::host).collect(Collectors.toSet());
+        Runnable mend = job.world.weather().cut(hosts, Set.of(Weather.KAFKA));
+        long startMillis = job.nowMillis();
+        job.pass(seconds);
+        mend.run();
+        job.write(job.only(ROWS), "key", "second", startMillis + 2_000);
+        job.pass(5);
+        job.deliverEventOf(startMillis + 1_000);
+        return job.problemsAtLast();
+    }
+
+    /** Meters report every 15 minutes, and the last reading is a period late. */
+    private static List<String> problemsAfterAStraggler(BiConsumer<StagedResults, Runnable> during) {
+        Pipeline pipeline = new Pipeline();
+        StagedLookups.timedEvents(pipeline)
+                .byKey()
+                .window(Windows.tumbling(Duration.ofMillis(PERIOD_MILLIS)))
+                .aggregate("window", Aggregate.count())
+                .map(window -> "" + window.value())
+                .to(RESULTS);
+        StagedResults job = new StagedResults(pipeline.job()) {};
+        job.pass(3_600);
+        job.startOneWorker();
+        long firstMillis = job.nowMillis() - 3 * PERIOD_MILLIS;
+        StagedResults.keys(3).forEach(meter -> job.write(INPUT, meter, "" + firstMillis));
+        job.pass(3);
+        during.accept(job, () -> {
+            for (int period : List.of(1, 2)) {
+                job.write(INPUT, "key0", "" + (firstMillis + period * PERIOD_MILLIS));
+                job.pass(2);
+            }
+            job.write(INPUT, "key1", "" + (firstMillis + PERIOD_MILLIS));
+        });
+        job.pass(30);
+        return job.problems();
+    }
+
+    private static final class Joining extends StagedResults {
+        Joining() {
+            super(joining());
+            startOneWorker();
+            write(ROWS, "key", "first");
+            for (int event = 0; event < 30; event++) {
+                pass(1);
+                write(INPUT, "key", "event");
+            }
+            pass(1);
+        }
+
+        void deliverEventOf(long sentMillis) {
+            write(only(INPUT), "key", "event", sentMillis);
+        }
+
+        List<String> problemsAtLast() {
+            pass(90);
+            return problems();
+        }
+
+        private static Job joining() {
+            Pipeline pipeline = new Pipeline();
+            StagedLookups.events(pipeline)
+                    .byKey()
+                    .join("joined", pipeline.table(Job.reading(ROWS, TEXT, TEXT)), (_, row) -> row.orElse("none"))
+                    .to(RESULTS);
+            return pipeline.job();
+        }
+    }
+}

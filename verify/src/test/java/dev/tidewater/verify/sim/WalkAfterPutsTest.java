@@ -1,0 +1,83 @@
+package dev.tidewater.verify.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.MapSpec;
+import dev.tidewater.api.MapState;
+import dev.tidewater.engine.KnownBug;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A walk over a map must cost in proportion to its entries. The bytes that it allocates stand for its time. */
+class WalkAfterPutsTest extends StagedResults {
+    private static final MapSpec<Long, Long> READINGS = new MapSpec<>("readings", Codecs.LONG, Codecs.LONG);
+    private static final int STORED = 1_000;
+    private static final int ADDED = 2_000;
+    private static final long MAX_BYTES_PER_ENTRY = 10_000;
+
+    WalkAfterPutsTest() {
+        super(Job.reading(INPUT, TEXT, TEXT).keeping(READINGS).writing(RESULTS).process(WalkAfterPutsTest::apply));
+    }
+
+    @Test
+    void itIsCheapIfTheLookupsWereAnsweredFirst() {
+        assertThat(bytesPerEntry(2)).isLessThan(MAX_BYTES_PER_ENTRY);
+    }
+
+    @Test
+    void alsoIfLookupsPutsAndTheWalkComeInOneBacklog() {
+        long bytes = bytesPerEntry(0);
+
+        KnownBug.expectFailure(
+                "SX5",
+                "bytes for each entry",
+                () -> assertThat(bytes).as("bytes for each entry").isLessThan(MAX_BYTES_PER_ENTRY));
+    }
+
+    private long bytesPerEntry(int secondsAfterTheLookups) {
+        startOneWorker();
+        write(INPUT, "key", "put 0");
+        write(INPUT, "key", "put 500");
+        pass(scenario.settings().snapshotAge().toSeconds() + 30);
+        whileTheWorkersAreAway(() -> {});
+
+        IntStream.rangeClosed(1, 4).forEach(lookup -> write(INPUT, "key", "get " + (250 * lookup + 1)));
+        pass(secondsAfterTheLookups);
+        for (int first = STORED; first < STORED + ADDED; first += 500) {
+            write(INPUT, "key", "put " + first);
+        }
+        write(INPUT, "key", "walk");
+        long before = allocatedBytes();
+        pass(1);
+        long bytes = allocatedBytes() - before;
+
+        assertThat(healthyResults(1)).containsExactly("" + (STORED + ADDED));
+        return bytes / (STORED + ADDED);
+    }
+
+    private static long allocatedBytes() {
+        return ((com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
+    }
+
+    /** Entries have even numbers, so there is a gap after each. */
+    private static void apply(String key, String event, Context context) {
+        MapState<Long, Long> readings = context.state(READINGS);
+        switch (word(event, 0)) {
+            case "put" -> LongStream.range(0, 500).forEach(index -> readings.put(2 * (number(event, 1) + index), 1L));
+            case "get" -> assertThat(readings.get(number(event, 1))).isNull();
+            default -> {
+                long sum = 0;
+                for (Map.Entry<Long, Long> reading : readings.scan()) {
+                    sum += reading.getValue();
+                }
+                context.emit(RESULTS, key, "" + sum);
+            }
+        }
+    }
+}
