@@ -102,6 +102,7 @@
 - [Numbered fields, and reading old savepoints](decisions/numbered-fields.md)
 - [One contract for the simulated Kafka and the real one](decisions/one-contract.md)
 - [A broadcast table has one index, by decoded key](decisions/one-index-for-a-broadcast-table.md)
+- [Only evidence moves the input clock](decisions/only-evidence-moves-the-input-clock.md)
 - [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md)
 - [Outputs whose records are gone](decisions/outputs-without-evidence.md)
 - [Overlapping a range's flushes](decisions/overlapping-flushes.md)
@@ -152,6 +153,7 @@
 - [The controller's thresholds, in one place](decisions/the-controllers-thresholds.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
+- [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
@@ -292,6 +294,7 @@
 - [C7. A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named](bugs/bug-C7-first-controllers-input.md)
 - [C8. After `accept-store`, the savepoint that a job still read was shown as unused](bugs/bug-C8-lost-claim.md)
 - [C9. A job that was restored on other partitions could not start once its unused savepoint was deleted](bugs/bug-C9-early-deletion.md)
+- [CD8. An unanswered question made timers pass a readable backlog](bugs/bug-CD8-timers-pass-a-readable-backlog.md)
 - [CH1. A change that drops a join lost the events that it held](bugs/bug-CH1-dropped-join.md)
 - [CH2. Held events were decoded with a new codec](bugs/bug-CH2-held-format.md)
 - [CH3. A replacing stage read records again](bugs/bug-CH3-start-latest.md)
@@ -333,6 +336,11 @@
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
 - [CT10. Under load, a read shows entries that had expired at the offset that it names](bugs/bug-CT10-a-read-shows-entries-that-had-expired.md)
 - [CT11. Commands that print JSON pass a key's C1 control characters to the terminal](bugs/bug-CT11-control-characters-reach-the-terminal.md)
+- [CO1. After a move, a timer fired twice](bugs/bug-CO1-a-timer-fires-twice.md)
+- [CO2. An event ran before its key's timer that was due when it was set](bugs/bug-CO2-an-event-passes-a-due-timer.md)
+- [CO3. An input that grew in a backlog made busy keys look silent](bugs/bug-CO3-growth-in-a-backlog.md)
+- [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
+- [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
 - [CT12. An accepted upgrade stranded the keys that had a null](bugs/bug-CT12-an-upgrade-strands-keys.md)
 - [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
@@ -522,6 +530,9 @@
 - [KB6. An outage of Kafka of over three minutes stops a `join`](bugs/bug-KB6-a-long-outage-of-kafka-stops-a-join.md)
 - [KB7. One late record in a sparse backlog stops its partition](bugs/bug-KB7-a-straggler-stops-a-sparse-backlog.md)
 - [KB8. Recurring stalls of Kafka keep an idle window open, and `status` says healthy](bugs/bug-KB8-recurring-stalls-keep-an-idle-window-open.md)
+- [KB1. A cut from Kafka made timers pass saved events](bugs/bug-KB1-timers-in-a-cut-from-kafka.md)
+- [KB2. One open transaction made timers pass saved events](bugs/bug-KB2-timers-and-an-open-transaction.md)
+- [KB2a. After Kafka had lost a tail, timers passed what it took next](bugs/bug-KB2a-timers-and-a-lost-tail.md)
 - [KN1. A `join` showed an event that was held up a row from after it](bugs/bug-KN1-held-up-event-sees-a-later-row.md)
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
@@ -614,6 +625,11 @@
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OP3. After some restores, the backlog gets the latest broadcast rows](bugs/bug-OP3-a-restore-takes-its-backlog-for-a-backfill.md)
 - [OP6. This build's `status` fails against a node of 9d552cb60](bugs/bug-OP6-status-fails-against-an-older-node.md)
+- [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
+- [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
+- [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
+- [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
+- [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
@@ -640,6 +656,7 @@
 - [PB11. Windows that were open when an upgrade added `earlyEvery` gave no early result](bugs/bug-PB11-early-results-added-to-open-windows.md)
 - [PB12. A record that hung in an added partition ended one worker after another](bugs/bug-PB12-hang-in-an-added-partition.md)
 - [PB13. A forced skip of a timer that had gone kept every change of the graph from beginning](bugs/bug-PB13-forced-skip-never-spent.md)
+- [PB1a. Keys that differed only in a field which the job lacks were merged](bugs/bug-PB1a-keys-with-an-unread-field-merge.md)
 - [PB2. A skip behind `joinAsOf` dropped all of a key's records of that instant](bugs/bug-PB2-skip-drops-a-whole-instant.md)
 - [PB2b. State expires during a stop, although the backlog would have used it](bugs/bug-PB2b-state-expires-during-a-stop.md)
 - [PB3. After a skip of one result of a window `withUpdates()`, that window gave no more](bugs/bug-PB3-skipped-result-silences-a-window.md)
@@ -728,6 +745,9 @@
 - [SX1. A scan cannot pass a key of 50 kB](bugs/bug-SX1-a-scan-cannot-pass-a-long-key.md)
 - [SX4. A growth stalls, and then blocks, if a broadcast table has a long history](bugs/bug-SX4-a-loading-worker-is-given-ranges.md)
 - [SX5. A walk over a map can take quadratic time, and count as hung](bugs/bug-SX5-a-walk-after-many-puts-is-quadratic.md)
+- [SX2. After a move in a backlog, later events cancel timers](bugs/bug-SX2-later-events-after-a-move.md)
+- [SX2a. An event of a faster source can cancel a timer that was due before it](bugs/bug-SX2a-later-events-from-a-faster-source.md)
+- [SX3. In a long backlog, later events cancel timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)

@@ -14,6 +14,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import java.time.Duration;
@@ -51,7 +52,16 @@ class OrderOfRowChangesTest {
         void isFoundIfItsSpellingChanges() {
             List<String> rows = rowsAfterRewriting(halves(LOWER, UPPER), halves(UPPER, LOWER));
 
-            KnownBug.expectFailure("CT1b", "\"none\"", () -> assertThat(rows).containsOnly("second"));
+            assertThat(rows).containsOnly("second");
+        }
+
+        @Test
+        void staysDeletedIfTheTombstoneComesSecond() {
+            startJoining();
+            halves(LOWER, UPPER).forEach(key -> write(ROWS, key, "first"));
+            writeEach(ROWS, halves(UPPER, LOWER), null);
+
+            assertThat(lookUpEachRow()).containsOnly("none");
         }
 
         private List<String> rowsAfterRewriting(List<String> before, List<String> after) {
@@ -60,6 +70,64 @@ class OrderOfRowChangesTest {
             before.forEach(key -> write(ROWS, key, null));
             writeEach(ROWS, after, "second");
             return lookUpEachRow();
+        }
+    }
+
+    @Nested
+    class ARowThatIsRespeltAcrossPartitionsInOneMillisecond extends Rows {
+        ARowThatIsRespeltAcrossPartitionsInOneMillisecond() {
+            super(joining(Spellings.ANY_CASE), 4);
+        }
+
+        @Test
+        void isFoundAfterABacklog() {
+            startJoining();
+            writeEach(ROWS, halves(LOWER, UPPER), "first");
+            whileTheWorkersAreAway(() -> {
+                halves(LOWER, UPPER).forEach(key -> write(ROWS, key, null));
+                writeEach(ROWS, halves(UPPER, LOWER), "second");
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("second");
+        }
+    }
+
+    /** Two ranges read the table's one partition, and each passes on the contracts of its own hashes. */
+    @Nested
+    class APartitionThatTwoWorkersRead extends Rows {
+        APartitionThatTwoWorkersRead() {
+            super(joiningARekeyedTable(), 1);
+        }
+
+        @Test
+        void ordersARowsChangesWhateverTheirTimestamps() {
+            startJoining();
+            cluster.ensureWorkers(4);
+            pass(10);
+            operator.client().command(new Command.Rescale(4), _ -> {});
+            pass(20);
+            assertThat(operator.status().orElseThrow().ranges())
+                    .filteredOn(range -> range.range().partition() == partitionIdOf(ROWS))
+                    .hasSizeGreaterThan(1);
+
+            long stampMillis = nowMillis();
+            for (String version : List.of("first", "second", "third")) {
+                long olderMillis = --stampMillis;
+                LOWER.forEach(customer ->
+                        write(only(ROWS), version + " contract of " + customer, customer + " " + version, olderMillis));
+            }
+            pass(3);
+
+            assertThat(lookUpEachRow()).containsOnly("third");
+        }
+
+        private int partitionIdOf(String stage) {
+            return operator.status().orElseThrow().stages().stream()
+                    .filter(each -> each.name().equals(stage))
+                    .findFirst()
+                    .orElseThrow()
+                    .ids()
+                    .firstPartition();
         }
     }
 
@@ -182,7 +250,7 @@ class OrderOfRowChangesTest {
             startJoining();
             whileTheWorkersAreAway(this::changeEachRowThreeTimes);
 
-            expectStaleRows();
+            assertThat(lookUpEachRow()).containsOnly("third");
         }
 
         @Test
@@ -190,16 +258,20 @@ class OrderOfRowChangesTest {
             changeEachRowThreeTimes();
             startJoining();
 
-            expectStaleRows();
+            assertThat(lookUpEachRow()).containsOnly("third");
         }
 
-        private void expectStaleRows() {
-            List<String> rows = lookUpEachRow();
-            assertThat(rows).doesNotContain("none");
-            KnownBug.expectFailure(
-                    "OD1b",
-                    "the last rows",
-                    () -> assertThat(rows).as("the last rows").containsOnly("third"));
+        @Test
+        void alsoOnceAJobOfLevelThreeHasBeenRaised() {
+            cluster.pinFeatureLevel(3);
+            startJoining();
+            LOWER.forEach(customer -> write(ROWS, "contract of " + customer, customer + " earlier"));
+            pass(3);
+            order(new Remedy.RaiseFeatureLevel(Optional.of(4)));
+            pass(10);
+            whileTheWorkersAreAway(this::changeEachRowThreeTimes);
+
+            assertThat(lookUpEachRow()).containsOnly("third");
         }
 
         private void changeEachRowThreeTimes() {
@@ -231,7 +303,28 @@ class OrderOfRowChangesTest {
             whileTheWorkersAreAway(this::changeByEachWriter);
 
             List<String> rows = lookUpEachRow();
-            KnownBug.expectFailure("OD2", "\"replaced\"", () -> assertThat(rows).containsOnly("last"));
+            assertThat(rows).containsOnly("last");
+        }
+
+        /** Such a timestamp says from when the row is valid. */
+        @Test
+        void keepsOneWritersOrderThroughAFullStopIfItBackdatesAChange() {
+            startAndGrow();
+            whileAway(cluster.machines(), () -> {
+                LOWER.forEach(key -> write(only(ROWS), key, "replaced", nowMillis()));
+                pass(3);
+                LOWER.forEach(key -> write(partitionOf(ROWS, key), key, "last", nowMillis() - 3_600_000));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        @Test
+        void ordersTwoWritersByTheirTimestampsInAFullStop() {
+            startAndGrow();
+            whileAway(cluster.machines(), this::changeByEachWriter);
+
+            assertThat(lookUpEachRow()).containsOnly("last");
         }
 
         private void startAndGrow() {
@@ -264,7 +357,7 @@ class OrderOfRowChangesTest {
         void alsoIfTheHeldChangeHasAnotherSpelling() {
             List<String> rows = rowsAroundAHeldChange(UPPER);
 
-            KnownBug.expectFailure("RD2", "\"first\"", () -> assertThat(rows).containsOnly("third"));
+            assertThat(rows).containsOnly("third");
         }
 
         /** The second change is stamped before the third, and Kafka shows it only after the events. */
