@@ -789,7 +789,9 @@
 - [TO9. A journal that was lost after an orderly stop cost all state](bugs/bug-TO9-journal-lost-after-an-orderly-stop.md)
 - [TP1. `--start TOPIC=resume` took the source's watermark back](bugs/bug-TP1-resume-takes-the-watermark-back.md)
 - [TP2. A `joinAsOf` that became a `join` of the same name stopped the windows behind it](bugs/bug-TP2-timers-left-in-a-join.md)
+- [TP3. A change of the graph could read an outer join's side again, and repeat its results](bugs/bug-TP3-an-outer-side-is-read-again.md)
 - [TP3. A join could not be dropped under load if its stream also fed another join's table](bugs/bug-TP3-join-beside-a-self-join.md)
+- [TP4. An erasure that is added to a running operator trips over its table's old tombstones](bugs/bug-TP4-an-added-erasure-meets-old-tombstones.md)
 - [TR1. `replace-journal` waited for ever for a savepoint that needed the lost journal](bugs/bug-TR1-savepoint-holds-up-replace-journal.md)
 - [TU1. `savepoint translate` could take a resent record for its first copy](bugs/bug-TU1-equal-records-apart.md)
 - [TU2. The way to add `erasedBy` to a function with timers did not keep each partition's watermark](bugs/bug-TU2-import-for-an-erasure-loses-watermarks.md)

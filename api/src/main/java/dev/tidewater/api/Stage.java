@@ -156,6 +156,11 @@ public final class Stage<K, V> {
         return parts.takesOnlyRowsFrom.contains(sender.name());
     }
 
+    /** Whether a sender's records are known to give results here, even if the stage's other senders send nothing. */
+    public boolean givesResultsAloneFor(Stage<?, ?> sender) {
+        return parts.givesResultsAloneFor.contains(sender.name());
+    }
+
     /** If it keeps the tables of all its senders, and so needs all that their sources hold, the name of a state that has rows. */
     public Optional<String> tableState() {
         return Optional.ofNullable(parts.tableState);
@@ -402,6 +407,13 @@ public final class Stage<K, V> {
         /** Not for jobs. A join names the stages that send it only its table's rows. */
         public Builder<K, V> takingOnlyRowsFrom(List<String> senders) {
             parts.takesOnlyRowsFrom = List.copyOf(senders);
+            return this;
+        }
+
+        /** Not for jobs. An operator names the stages whose records give results without a partner. */
+        public Builder<K, V> givingResultsAloneFor(List<String> senders) {
+            parts.givesResultsAloneFor = Stream.concat(parts.givesResultsAloneFor.stream(), senders.stream())
+                    .toList();
             return this;
         }
 

@@ -47,6 +47,7 @@ final class StageParts<K, V> implements Cloneable {
     List<KeyedFunction<K, V>> onLate = List.of();
     List<String> startsAfter = List.of();
     List<String> takesOnlyRowsFrom = List.of();
+    List<String> givesResultsAloneFor = List.of();
 
     /** {@link Stage} wraps the functions in this. */
     Expiry expiry = new Expiry();

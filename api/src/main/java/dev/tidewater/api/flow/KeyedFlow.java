@@ -291,13 +291,20 @@ public final class KeyedFlow<K, V> {
     private <W, R> Flow<K, R> intervalJoin(
             String name, KeyedFlow<K, W> other, Duration lower, Duration upper, IntervalJoin.Results<V, W, R> results) {
         IntervalJoin.Bounds bounds = IntervalJoin.Bounds.of(lower, upper);
-        return connect(other)
+        Flow<K, R> joined = connect(other)
                 .inTimeOrder()
                 .attach(
                         name,
                         null,
                         (named, next) ->
                                 new IntervalJoin<>(named, bounds, valueCodec(), other.valueCodec(), results, next));
+        if (results.ofLeft() != null) {
+            joined.stage().builder().givingResultsAloneFor(route.senders());
+        }
+        if (results.ofRight() != null) {
+            joined.stage().builder().givingResultsAloneFor(other.route.senders());
+        }
+        return joined;
     }
 
     /** For an operator that keeps the rows of tables, and takes their changes as they come. */
@@ -377,6 +384,11 @@ public final class KeyedFlow<K, V> {
         StagePlan<K, ?> stage = erasure != null
                 ? leadToErasable(name, operator, erasure)
                 : route.leadTo(name, inTimeOrder ? new TimeOrder<>(name, valueCodec(), operator) : operator);
+        // A job's own function may be a join.
+        boolean mayPair = operator instanceof IntervalJoin || operator.needs().contains(Operator.Needs.WHOLE_CONTEXT);
+        if (route.home() == null && !mayPair) {
+            stage.builder().givingResultsAloneFor(route.senders());
+        }
         return new Flow<>(
                 new Place<>(
                         route.pipeline(),

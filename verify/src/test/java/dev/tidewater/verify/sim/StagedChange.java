@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A job of strings that writes {@link #BILLS}, and whose graph a test changes as an operator does by hand. */
 final class StagedChange {
@@ -104,10 +105,11 @@ final class StagedChange {
         return new Cluster.Build(job, "v" + version, _ -> {}, new Orders("v" + version, version, drops, starts));
     }
 
-    void send(String topic, String key, String value) {
+    /** Null is a tombstone. */
+    void send(String topic, String key, @Nullable String value) {
         byte[] bytes = Codecs.STRING.encode(key);
         int partitions = cluster.kafka().partitions(topic).size();
-        Entry entry = new Entry(bytes, Codecs.STRING.encode(value), List.of());
+        Entry entry = new Entry(bytes, value == null ? null : Codecs.STRING.encode(value), List.of());
         cluster.kafka()
                 .partitions(topic)
                 .get(Keys.partition(scenario.partitioner(), bytes, 0, bytes.length, partitions))

@@ -194,7 +194,7 @@ public final class Replacements {
     }
 
     /**
-     * The outputs that the job writes already, and to which a stage would append if it read records again. Reading one side of a join
+     * The outputs that the job writes already, and to which a stage would append if it read records again. Reading one side of an inner join
      * again only fills that side, and an upsert takes the place of the one before it.
      */
     private Stream<String> outputsReplayedTo(String stage, Predicate<String> readsAgain) {
@@ -213,18 +213,22 @@ public final class Replacements {
                 && !candidatesFor(stage).isEmpty();
     }
 
-    /** The sources of a stage's events, if each of them reads records again. Otherwise there are none. */
+    /** The sources that read records again, and so would have a stage give results again. If it pairs its senders' records, all of them must. */
     private List<String> sourcesReplayedTo(Stage<?, ?> stage, Predicate<String> readsAgain) {
         if (!stage.isInternal()) {
             return readsAgain.test(stage.name()) ? List.of(stage.name()) : List.of();
         }
-        List<List<String>> bySender = job.sendersTo(stage).stream()
+        List<Stage<?, ?>> senders = job.sendersTo(stage).stream()
                 .filter(sender -> !stage.takesOnlyRowsFrom(sender))
-                .map(sender -> sourcesReplayedTo(sender, readsAgain))
                 .toList();
-        return bySender.contains(List.of())
-                ? List.of()
-                : bySender.stream().flatMap(List::stream).distinct().toList();
+        boolean areAllReplayed = senders.stream()
+                .noneMatch(sender -> sourcesReplayedTo(sender, readsAgain).isEmpty());
+        return senders.stream()
+                .filter(sender ->
+                        areAllReplayed || (stage.tableState().isEmpty() && stage.givesResultsAloneFor(sender)))
+                .flatMap(sender -> sourcesReplayedTo(sender, readsAgain).stream())
+                .distinct()
+                .toList();
     }
 
     /** The dropped stages with a new stage's topic. Those that led to the same kept stage count before all others. */

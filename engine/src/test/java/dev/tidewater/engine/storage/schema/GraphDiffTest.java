@@ -12,6 +12,7 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.api.flow.Aggregate;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.ProcessFunction;
 import dev.tidewater.api.flow.Table;
@@ -219,6 +220,34 @@ class GraphDiffTest {
         assertThat(obstacle(
                         stays.then(relay("one", OUT)), stays.then(relay("two", OUT)), Map.of("two", StartKind.MOVING)))
                 .isEmpty();
+    }
+
+    @Test
+    void oneSideIsReadAgainOnlyIfItGivesNoResultsAlone() {
+        Duration hour = Duration.ofHours(1);
+        Function<BiFunction<KeyedFlow<String, String>, KeyedFlow<String, String>, Flow<String, String>>, String>
+                obstacleTo = meet -> obstacle(
+                COUNTING,
+                job(pipeline -> meet.apply(
+                        pipeline.from(timed("in").named("new")).byKey(),
+                        pipeline.from(timed("b")).byKey())),
+                Map.of("new", StartKind.EARLIEST));
+
+        assertThat(List.of(
+                        obstacleTo.apply(
+                                (again, other) -> again.intervalJoin("j", other, Duration.ZERO, hour, (a, _) -> a)),
+                        obstacleTo.apply((again, other) ->
+                                other.leftIntervalJoin("j", again, Duration.ZERO, hour, (a, _) -> a))))
+                .containsOnly("");
+        assertThat(List.of(
+                        obstacleTo.apply(
+                                (again, other) -> again.leftIntervalJoin("j", other, Duration.ZERO, hour, (a, _) -> a)),
+                        obstacleTo.apply((again, other) ->
+                                other.outerIntervalJoin("j", again, Duration.ZERO, hour, (_, _) -> "")),
+                        obstacleTo.apply((again, other) -> again.connect(other)
+                                .aggregate("j", Aggregate.count())
+                                .map(String::valueOf))))
+                .allSatisfy(obstacle -> assertThat(obstacle).contains("would append to out"));
     }
 
     private static Job relay(String stage, Output<String, String> output) {
