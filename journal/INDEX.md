@@ -332,15 +332,13 @@
 - [CN3. At a scheduled growth, `wanted_machines` falls back for a moment](bugs/bug-CN3-wanted-machines-dips-at-a-scheduled-growth.md)
 - [CN4. A leader that is cut off from Kafka breaks reads through other nodes](bugs/bug-CN4-a-cut-off-leader-breaks-reads.md)
 - [CN5. A failure in a shrink leaves the job short of workers, while a sound one leaves](bugs/bug-CN5-a-failure-in-a-shrink-leaves-the-job-short.md)
-- [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
-- [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
-- [CT10. Under load, a read shows entries that had expired at the offset that it names](bugs/bug-CT10-a-read-shows-entries-that-had-expired.md)
-- [CT11. Commands that print JSON pass a key's C1 control characters to the terminal](bugs/bug-CT11-control-characters-reach-the-terminal.md)
 - [CO1. After a move, a timer fired twice](bugs/bug-CO1-a-timer-fires-twice.md)
 - [CO2. An event ran before its key's timer that was due when it was set](bugs/bug-CO2-an-event-passes-a-due-timer.md)
 - [CO3. An input that grew in a backlog made busy keys look silent](bugs/bug-CO3-growth-in-a-backlog.md)
 - [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
+- [CT10. Under load, a read shows entries that had expired at the offset that it names](bugs/bug-CT10-a-read-shows-entries-that-had-expired.md)
+- [CT11. Commands that print JSON pass a key's C1 control characters to the terminal](bugs/bug-CT11-control-characters-reach-the-terminal.md)
 - [CT12. An accepted upgrade stranded the keys that had a null](bugs/bug-CT12-an-upgrade-strands-keys.md)
 - [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
@@ -525,14 +523,14 @@
 - [K68. Faults and set-ups that no test has](bugs/bug-K68-faults-that-no-test-has.md)
 - [K7. A worker that was frozen together with its clocks published a result again, out of order](bugs/bug-K7-frozen-clocks.md)
 - [K9. An upgrade that renamed a record's field was accepted, and every total started from zero](bugs/bug-K9-renamed-field.md)
+- [KB1. A cut from Kafka made timers pass saved events](bugs/bug-KB1-timers-in-a-cut-from-kafka.md)
+- [KB2. One open transaction made timers pass saved events](bugs/bug-KB2-timers-and-an-open-transaction.md)
+- [KB2a. After Kafka had lost a tail, timers passed what it took next](bugs/bug-KB2a-timers-and-a-lost-tail.md)
 - [KB3. A worker whose clock is 0.7 s fast spoils a join's restart](bugs/bug-KB3-a-fast-worker-spoils-a-joins-restart.md)
 - [KB5. Timers of very long keys with a shared prefix exhaust a restarted worker's heap](bugs/bug-KB5-timers-with-a-long-shared-prefix-exhaust-the-heap.md)
 - [KB6. An outage of Kafka of over three minutes stops a `join`](bugs/bug-KB6-a-long-outage-of-kafka-stops-a-join.md)
 - [KB7. One late record in a sparse backlog stops its partition](bugs/bug-KB7-a-straggler-stops-a-sparse-backlog.md)
 - [KB8. Recurring stalls of Kafka keep an idle window open, and `status` says healthy](bugs/bug-KB8-recurring-stalls-keep-an-idle-window-open.md)
-- [KB1. A cut from Kafka made timers pass saved events](bugs/bug-KB1-timers-in-a-cut-from-kafka.md)
-- [KB2. One open transaction made timers pass saved events](bugs/bug-KB2-timers-and-an-open-transaction.md)
-- [KB2a. After Kafka had lost a tail, timers passed what it took next](bugs/bug-KB2a-timers-and-a-lost-tail.md)
 - [KN1. A `join` showed an event that was held up a row from after it](bugs/bug-KN1-held-up-event-sees-a-later-row.md)
 - [KN10. Raising `delete.retention.ms` hid a missed tombstone](bugs/bug-KN10-raised-retention.md)
 - [KN11. A JSON field in an envelope of an unknown name was read as null](bugs/bug-KN11-envelope-of-unknown-name.md)
@@ -616,7 +614,10 @@
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
 - [OD10. Moves give windows that wait for a blocked partition later broadcast rows](bugs/bug-OD10-moves-blur-the-steps-of-waiting-windows.md)
 - [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
+- [OD1c. A join of two tables, or a ranking of one, keeps a stale row for good](bugs/bug-OD1c-table-operators-keep-a-stale-row.md)
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
+- [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
+- [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
 - [OD6. Behind an idle partition, a backlog sees later broadcast rows](bugs/bug-OD6-an-idle-table-gives-a-backlog-later-rows.md)
 - [OD7. Early results gave the closed windows of a backlog later broadcast rows](bugs/bug-OD7-early-results-give-closed-windows-later-rows.md)
 - [OD8. One event that came before its broadcast row gives a whole backlog later rows](bugs/bug-OD8-one-missing-row-gives-all-keys-later-rows.md)
@@ -624,12 +625,8 @@
 - [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OP3. After some restores, the backlog gets the latest broadcast rows](bugs/bug-OP3-a-restore-takes-its-backlog-for-a-backfill.md)
-- [OP6. This build's `status` fails against a node of 9d552cb60](bugs/bug-OP6-status-fails-against-an-older-node.md)
-- [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
-- [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
-- [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
-- [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
+- [OP6. This build's `status` fails against a node of 9d552cb60](bugs/bug-OP6-status-fails-against-an-older-node.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
@@ -743,11 +740,11 @@
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
 - [SX1. A scan cannot pass a key of 50 kB](bugs/bug-SX1-a-scan-cannot-pass-a-long-key.md)
-- [SX4. A growth stalls, and then blocks, if a broadcast table has a long history](bugs/bug-SX4-a-loading-worker-is-given-ranges.md)
-- [SX5. A walk over a map can take quadratic time, and count as hung](bugs/bug-SX5-a-walk-after-many-puts-is-quadratic.md)
 - [SX2. After a move in a backlog, later events cancel timers](bugs/bug-SX2-later-events-after-a-move.md)
 - [SX2a. An event of a faster source can cancel a timer that was due before it](bugs/bug-SX2a-later-events-from-a-faster-source.md)
 - [SX3. In a long backlog, later events cancel timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
+- [SX4. A growth stalls, and then blocks, if a broadcast table has a long history](bugs/bug-SX4-a-loading-worker-is-given-ranges.md)
+- [SX5. A walk over a map can take quadratic time, and count as hung](bugs/bug-SX5-a-walk-after-many-puts-is-quadratic.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)
