@@ -527,11 +527,11 @@
 - [K68. Faults and set-ups that no test has](bugs/bug-K68-faults-that-no-test-has.md)
 - [K7. A worker that was frozen together with its clocks published a result again, out of order](bugs/bug-K7-frozen-clocks.md)
 - [K9. An upgrade that renamed a record's field was accepted, and every total started from zero](bugs/bug-K9-renamed-field.md)
-- [KB4. A subject's first schema that was linked late was misread, and kept](bugs/bug-KB4-a-late-schema-is-misread.md)
 - [KB1. A cut from Kafka made timers pass saved events](bugs/bug-KB1-timers-in-a-cut-from-kafka.md)
 - [KB2. One open transaction made timers pass saved events](bugs/bug-KB2-timers-and-an-open-transaction.md)
 - [KB2a. After Kafka had lost a tail, timers passed what it took next](bugs/bug-KB2a-timers-and-a-lost-tail.md)
 - [KB3. A worker whose clock is 0.7 s fast spoils a join's restart](bugs/bug-KB3-a-fast-worker-spoils-a-joins-restart.md)
+- [KB4. A subject's first schema that was linked late was misread, and kept](bugs/bug-KB4-a-late-schema-is-misread.md)
 - [KB5. Timers of very long keys with a shared prefix exhaust a restarted worker's heap](bugs/bug-KB5-timers-with-a-long-shared-prefix-exhaust-the-heap.md)
 - [KB6. An outage of Kafka of over three minutes stops a `join`](bugs/bug-KB6-a-long-outage-of-kafka-stops-a-join.md)
 - [KB7. One late record in a sparse backlog stops its partition](bugs/bug-KB7-a-straggler-stops-a-sparse-backlog.md)
@@ -919,9 +919,9 @@
 - [W1. A reader's key can make a trusting codec exhaust a node's heap](bugs/bug-W1-readers-key-reaches-the-codec.md)
 - [W251. A skip of all late records dropped those that the dead letters could have taken](bugs/bug-W251-late-records-dropped-by-a-skip.md)
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
-- [WD3. After a full restart, a sound record became a dead letter](bugs/bug-WD3-timing-decides-a-records-size.md)
 - [WD1. Writing a large broadcast table again blocks a job that keeps up](bugs/bug-WD1-reloading-a-broadcast-table-blocks-the-job.md)
 - [WD2. A wide job falls ever further behind if its broadcast table changes often](bugs/bug-WD2-a-wide-job-falls-behind-a-busy-table.md)
+- [WD3. After a full restart, a sound record became a dead letter](bugs/bug-WD3-timing-decides-a-records-size.md)
 - [WR1. A restart of a wide job with a `keyBy` waited for minutes](bugs/bug-WR1-a-wide-restart-runs-out-of-room.md)
 - [WV1. With a broadcast table, timers that asked early repeated their requests](bugs/bug-WV1-early-requests-and-broadcast-tables.md)
 - [WV2. A correction overtook its closing result if its window was chained to a `reduce`](bugs/bug-WV2-correction-from-a-chained-window.md)
