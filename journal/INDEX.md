@@ -674,7 +674,6 @@
 - [PB8. In a rolling upgrade that changed a window's size, new workers dropped what old ones had combined](bugs/bug-PB8-combined-records-dropped-in-an-upgrade.md)
 - [PB8b. An open transaction in a broadcast table stops lookups, and `status` does not name it](bugs/bug-PB8b-a-tables-open-transaction-stops-lookups-unnamed.md)
 - [PB9. After an interrupted change of the graph, `upgrade` said that nothing was changed](bugs/bug-PB9-interrupted-graph-change.md)
-- [PB9a. A subject's alias blocked its records](bugs/bug-PB9a-an-alias-blocks-its-records.md)
 - [PB9b. Records block if their topic's subject is an alias](bugs/bug-PB9b-a-subjects-alias-blocks-its-records.md)
 - [PC1. A partition went idle before a Java producer had left a silent broker](bugs/bug-PC1-idle-before-senders-reconnect.md)
 - [PC2. `--start latest` dropped the first half of a transaction that committed later](bugs/bug-PC2-latest-splits-a-transaction.md)

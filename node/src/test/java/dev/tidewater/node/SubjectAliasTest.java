@@ -12,7 +12,6 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.UnknownSchemaException;
 import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.SchemaRegistry;
-import dev.tidewater.engine.KnownBug;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -40,7 +39,7 @@ class SubjectAliasTest {
     void alsoIfTheTopicsSubjectIsAnAliasOfIt() throws IOException {
         String reading = readingOfARecordOf(":.linked:orders-value");
 
-        KnownBug.expectFailure("PB9b", "no such id", () -> assertThat(reading).isEqualTo("12"));
+        assertThat(reading).isEqualTo("12");
     }
 
     /** The order's id, or what the codec says once the registry has denied the schema. */
