@@ -142,10 +142,6 @@ public record SourceTime(
         return sentAfterMillis > stampMillis && sentAfterMillis - stampMillis > SENDING_MILLIS;
     }
 
-    public SourceTime stampedAt(long millis) {
-        return new SourceTime(millis, sentAfterMillis, readMillis, isLoaded, stamper, arrivedByMillis, dating);
-    }
-
     public SourceTime readAt(long millis) {
         return new SourceTime(stampMillis, sentAfterMillis, millis, isLoaded, stamper, millis, dating);
     }

@@ -18,9 +18,11 @@ import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -358,6 +360,30 @@ class OrderOfRowChangesTest {
             List<String> rows = rowsAroundAHeldChange(UPPER);
 
             assertThat(rows).containsOnly("third");
+        }
+
+        /** For about half of the rows, the held changes reach the join before those that Kafka had shown earlier. */
+        @Test
+        void alsoIfSeveralAreHeldWhileSeveralOthersArrive() {
+            startJoining();
+            writeEach(ROWS, LOWER, "first");
+            whileTheWorkersAreAway(() -> {
+                List<Long> sentMillis = new ArrayList<>();
+                for (String version : List.of("a", "b", "c")) {
+                    sentMillis.add(nowMillis());
+                    pass(1);
+                    writeEach(ROWS, LOWER, version);
+                    writeEach(INPUT, LOWER, "use");
+                }
+                sentMillis.forEach(millis -> UPPER.forEach(key -> write(partitionOf(ROWS, key), key, "held", millis)));
+                pass(3);
+                writeEach(INPUT, LOWER, "use");
+            });
+
+            assertThat(healthyResults(4 * LOWER.size()).stream()
+                            .collect(Collectors.groupingBy(row -> row, Collectors.counting())))
+                    .containsOnlyKeys("a", "b", "c", "held")
+                    .allSatisfy((_, uses) -> assertThat(uses).isEqualTo(LOWER.size()));
         }
 
         /** The second change is stamped before the third, and Kafka shows it only after the events. */

@@ -148,16 +148,20 @@ public final class JoinState {
             return new Summary(firstEvent, nextEvent, lastDueMillis, key, passedStampMillis, WatermarkRule.NONE, key);
         }
 
-        /** For one that is put among the others. */
+        /** For one that is put among the others, or is moved behind one. Unlike a new change, it leaves the sweep's timer as it is. */
         Summary withChangeOutOfOrder(long key) {
             return new Summary(
                     firstEvent,
                     nextEvent,
                     lastDueMillis,
-                    newestStampMillis,
+                    Math.max(newestStampMillis, key),
                     passedStampMillis,
                     restsFromMillis,
                     Math.max(lastOutOfOrder, key));
+        }
+
+        Summary havingPassed(long key) {
+            return withRows(newestStampMillis, Math.max(passedStampMillis, key), restsFromMillis);
         }
 
         Summary afterPassing(long stampMillis) {
@@ -338,6 +342,12 @@ public final class JoinState {
                     sentAfterMillis,
                     outOfOrderStamp,
                     other);
+        }
+
+        /** For a key above its change's timestamp. */
+        EarlierRow outOfOrder(long stampMillis) {
+            return new EarlierRow(
+                    replacedMillis, wasPrompt, wasLoaded, wasFromBacklog, stamper, sentAfterMillis, stampMillis, value);
         }
 
         /** The timestamp of the change that an entry of {@link #ROWS} stands for. */

@@ -7,6 +7,7 @@ import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.join.JoinState.EarlierRow;
 import dev.tidewater.engine.worker.join.JoinState.Summary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -157,6 +158,7 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
 
     /**
      * Puts a change before those that followed it in Kafka, and have reached the join first. One that has no stamp of its own is seen by all.
+     * The others are then out of order if they are stamped before it, as if they had reached the join after it.
      *
      * @return the summary that follows
      */
@@ -167,26 +169,52 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
             return summary;
         }
         long previousKey = lastUpTo(next.getKey() - 1).map(Map.Entry::getKey).orElse(-1L);
-        long stampMillis = Math.min(change.stampMillis(), next.getKey() - 1);
-        long key = Math.max(stampMillis, previousKey + 1);
-        boolean needsEntry = change.hasStamp() && change.stampMillis() != previousKey;
-        if (needsEntry && key == next.getKey()) {
-            // The two around it are a millisecond apart.
-            return summary;
-        }
         rows.put(next.getKey(), next.getValue().withValue(value));
-        if (!needsEntry) {
+        if (!change.hasStamp() || change.stampMillis() == previousKey) {
             return summary;
         }
-        rows.put(
-                key,
-                EarlierRow.replacedBy(
-                        change.stampedAt(stampMillis), key, next.getValue().value()));
-        if (key == stampMillis) {
+        long key = Math.max(change.stampMillis(), previousKey + 1);
+        List<Map.Entry<Long, EarlierRow>> displaced = takeOutToMakeRoom(next.getKey(), key);
+        Summary after =
+                put(key, EarlierRow.replacedBy(change, key, next.getValue().value()), summary);
+        for (Map.Entry<Long, EarlierRow> later : displaced) {
+            after = put(++key, later.getValue().outOfOrder(EarlierRow.stampOf(later)), after);
+            after = later.getKey() <= summary.passedStampMillis() ? after.havingPassed(key) : after;
+        }
+        return after;
+    }
+
+    /** Removes the entries from a key on that cannot stay where they are, if they are to follow one under another key. */
+    private List<Map.Entry<Long, EarlierRow>> takeOutToMakeRoom(long fromKey, long key) {
+        List<Map.Entry<Long, EarlierRow>> displaced = new ArrayList<>();
+        for (Map.Entry<Long, EarlierRow> entry : rows.scan(fromKey, null)) {
+            if (entry.getKey() - displaced.size() > key) {
+                break;
+            }
+            displaced.add(entry);
+        }
+        for (Map.Entry<Long, EarlierRow> entry : displaced) {
+            rows.remove(entry.getKey());
+            forgetIfOutOfOrder(entry);
+        }
+        return displaced;
+    }
+
+    private Summary put(long key, EarlierRow row, Summary summary) {
+        rows.put(key, row);
+        if (!row.isOutOfOrder()) {
             return summary;
         }
-        noteOutOfOrder(stampMillis, key, summary);
+        noteOutOfOrder(row.outOfOrderStamp(), key, summary);
         return summary.withChangeOutOfOrder(key);
+    }
+
+    private void forgetIfOutOfOrder(Map.Entry<Long, EarlierRow> entry) {
+        long stampMillis = EarlierRow.stampOf(entry);
+        if (entry.getValue().isOutOfOrder()
+                && entry.getKey().equals(outOfOrder().get(stampMillis))) {
+            outOfOrder().remove(stampMillis);
+        }
     }
 
     Optional<EarlierRow> firstAfter(long stampMillis) {
@@ -222,11 +250,7 @@ record RowHistory(KeyState state, MapState<Long, EarlierRow> rows) {
                 return Optional.of(entry.getValue());
             }
             bytes += BYTES_PER_ENTRY + entry.getValue().value().length;
-            long stampMillis = EarlierRow.stampOf(entry);
-            if (entry.getValue().isOutOfOrder()
-                    && entry.getKey().equals(outOfOrder().get(stampMillis))) {
-                outOfOrder().remove(stampMillis);
-            }
+            forgetIfOutOfOrder(entry);
             onDeleted.accept(entry);
         }
         rows.clear();
