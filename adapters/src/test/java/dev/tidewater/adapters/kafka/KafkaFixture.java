@@ -57,6 +57,11 @@ final class KafkaFixture implements AutoCloseable {
     String createTopic(int partitions, Map<String, String> settings) {
         NewTopic topic = new NewTopic("topic-" + topics++, partitions, (short) brokers.size()).configs(settings);
         await(admin.createTopics(List.of(topic)).all().toCompletionStage().toCompletableFuture());
+        // Kafka's controller answers before the brokers have heard of the topic.
+        Awaitility.await()
+                .pollDelay(Duration.ZERO)
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> admin.listTopics().names().get().contains(topic.name()));
         return topic.name();
     }
 
