@@ -40,6 +40,8 @@ final class Logs {
         // journal/decisions/quarter-hour.md.
         context.getLogger("dev.tidewater").setLevel(Level.toLevel(System.getenv("TIDEWATER_LOG"), Level.INFO));
         context.getLogger(KAFKA).setLevel(Level.OFF);
+        // It warns on a machine that has only loopback, about an id that nothing here uses.
+        context.getLogger("io.netty.util.internal.MacAddressUtil").setLevel(Level.ERROR);
     }
 
     /** While a node starts, it says what is wrong with Kafka in one line of its own. */

@@ -11,12 +11,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
 import dev.tidewater.verify.sim.jobs.Spellings;
+import dev.tidewater.verify.sim.ports.SimPartition;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -284,6 +286,29 @@ class OrderOfRowChangesTest {
         }
     }
 
+    @Nested
+    class ATableThatIsWrittenRoundRobin extends Rows {
+        ATableThatIsWrittenRoundRobin() {
+            super(joiningARekeyedTable(Partitioner.NONE), 4);
+        }
+
+        @Test
+        void isLoadedInTheOrderOfItsTimestamps() {
+            List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
+            int sent = 0;
+            for (String version : List.of("first", "second", "third")) {
+                for (String customer : LOWER) {
+                    write(partitions.get(sent++ % partitions.size()), customer, customer + " " + version, nowMillis());
+                }
+                sent++;
+                pass(1);
+            }
+            startJoining();
+
+            assertThat(lookUpEachRow()).containsOnly("third");
+        }
+    }
+
     /** The table goes from one partition to two, and one of its writers does not know that yet. */
     @Nested
     class AGrownTableWithAWriterThatIsBehind extends Rows {
@@ -439,11 +464,15 @@ class OrderOfRowChangesTest {
     }
 
     private static Job joiningARekeyedTable() {
+        return joiningARekeyedTable(Partitioner.MURMUR2);
+    }
+
+    private static Job joiningARekeyedTable(Partitioner partitioner) {
         Pipeline pipeline = new Pipeline();
         return joinUses(
                 pipeline,
                 TEXT,
-                pipeline.from(Job.reading(ROWS, TEXT, TEXT))
+                pipeline.from(Job.reading(ROWS, TEXT, TEXT).partitionedBy(partitioner))
                         .keyBy(change -> word(change, 0), TEXT, TEXT)
                         .asTable());
     }

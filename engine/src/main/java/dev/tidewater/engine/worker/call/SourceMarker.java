@@ -96,11 +96,12 @@ final class SourceMarker {
         }
         int keyLength = records.keyLengths()[index];
         int keyHash = keyLength < 0 ? 0 : Keys.hash(records.data(), records.keyStarts()[index], keyLength);
-        return Optional.of(new SourceMark(
-                generation,
-                records.offsets()[index],
-                metMillis,
-                keyHash ^ stage.input().hashCode(),
-                needsRowOrder.getAsBoolean() ? partition.getAsLong() : SourceMark.UNKNOWN_PARTITION));
+        long name = needsRowOrder.getAsBoolean() ? partition.getAsLong() : SourceMark.UNKNOWN_PARTITION;
+        int origin = keyHash ^ stage.input().hashCode();
+        if (stage.partitioner() == Partitioner.NONE && name != SourceMark.UNKNOWN_PARTITION) {
+            // Such a key has an order only within one partition.
+            origin ^= Long.hashCode(name);
+        }
+        return Optional.of(new SourceMark(generation, records.offsets()[index], metMillis, origin, name));
     }
 }
