@@ -350,6 +350,7 @@
 - [CT4b. A serde that does not sort gives equal keys two states](bugs/bug-CT4b-a-serdes-map-in-two-orders.md)
 - [CT5. The limit on waiting moves also refused `drain`](bugs/bug-CT5-queue-of-moves-refuses-a-drain.md)
 - [CT5a. Two spellings of a key in one partition changed places](bugs/bug-CT5a-spellings-in-one-partition-change-places.md)
+- [CT5b. After a growth to no multiple, two spellings in one partition can change places](bugs/bug-CT5b-spellings-change-places-after-a-growth.md)
 - [CT6. One offline partition of the journal kept a worker from joining](bugs/bug-CT6-offline-journal-keeps-workers-out.md)
 - [CT6a. A re-keyed stage made dead letters of records over 2.1 MB](bugs/bug-CT6a-large-records-become-dead-letters.md)
 - [CT7. `certs` made its directory with mode 0755](bugs/bug-CT7-certs-directory-is-open.md)

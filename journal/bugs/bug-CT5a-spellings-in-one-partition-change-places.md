@@ -19,7 +19,7 @@ To divide a front by the job's own spelling would have every range decode every 
 One worker decodes and passes on each such partition. The state and the job's calls are spread as before.
 
 ## What is left
-Records that the ranges of an earlier build had already sent keep the order that they got. After a topic has grown to a number that is no multiple of its first, one partition feeds several of the stage's, by the sender's bytes. That was read in the code, and not tried.
+Records that the ranges of an earlier build had already sent keep the order that they got. After a growth to no multiple, [CT5b](bug-CT5b-spellings-change-places-after-a-growth.md) remains.
 
 ## Test
 `WholeFrontsTest`, and `RestorationTest` for a savepoint.

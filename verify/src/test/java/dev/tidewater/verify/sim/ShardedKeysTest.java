@@ -114,7 +114,7 @@ class ShardedKeysTest extends StagedSavepoints {
         pass(10);
 
         assertRight(2);
-        assertThat(problems()).singleElement().asString().contains("keys of in have the field 'shard'");
+        assertThat(problems()).singleElement().asString().contains("keys of in that have the field 'shard'");
     }
 
     private static Job counting(Codec<String> keys) {

@@ -9,6 +9,7 @@ import dev.tidewater.api.Output;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.RangeStatus;
@@ -66,6 +67,7 @@ class WholeFrontsTest extends StagedCounts {
 
     @Test
     void theyStayInOneRangeWhenAWorkerFails() {
+        cluster.kafka().grow(INPUT, 4);
         startOneWorker();
 
         cluster.ensureWorkers(3);
@@ -79,6 +81,21 @@ class WholeFrontsTest extends StagedCounts {
         pass(60);
 
         assertSpellingsKeepTheirOrder();
+    }
+
+    @Test
+    void theyKeepTheirOrderOnceTheTopicHasGrownByHalf() {
+        cluster.kafka().grow(INPUT, 2);
+        startOneWorker();
+        grow();
+        cluster.kafka().grow(INPUT, 3);
+        pass(60);
+
+        int sent = sendBothSpellings();
+
+        assertThat(counts()).hasSize(sent);
+        KnownBug.expectFailure(
+                "CT5b", "to contain only", () -> assertThat(counts()).containsOnly(1L));
     }
 
     @Test
@@ -126,7 +143,8 @@ class WholeFrontsTest extends StagedCounts {
         pass(60);
     }
 
-    private void assertSpellingsKeepTheirOrder() {
+    /** Returns how many records that was. */
+    private int sendBothSpellings() {
         List<String> keys = IntStream.range(0, 1000)
                 .mapToObj(number -> "key" + number)
                 .filter(key -> scenario.partitionOf(key, partitions()) == scenario.partitionOf(loud(key), partitions()))
@@ -136,8 +154,13 @@ class WholeFrontsTest extends StagedCounts {
             send(loud(key), "2");
         }
         pass(10);
+        return 2 * keys.size();
+    }
 
-        assertThat(counts()).hasSize(2 * keys.size()).containsOnly(1L);
+    private void assertSpellingsKeepTheirOrder() {
+        int sent = sendBothSpellings();
+
+        assertThat(counts()).hasSize(sent).containsOnly(1L);
         assertThat(firstStagesRanges()).hasSize(partitions());
         assertThat(problems()).isEmpty();
     }

@@ -42,7 +42,7 @@ public final class BroadcastCopies {
         Consumer<String> onMerged = field -> unreadFields.computeIfAbsent(
                 table.topic(),
                 topic -> InputProblem.KEY_FIELD_UNREAD.of(
-                        topic, "keys of " + topic + " have " + KeyFieldChecks.describe(field, false)));
+                        topic, "reads keys of " + topic + " that have " + KeyFieldChecks.describe(field, false)));
         return new BroadcastTable<>(
                 table.topic(), new TableKeys<>(table.keyCodec(), waits, onMerged), table.valueCodec());
     }

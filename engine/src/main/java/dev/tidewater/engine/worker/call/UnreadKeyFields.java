@@ -50,7 +50,7 @@ public final class UnreadKeyFields {
             return field.map(name -> new IllegalStateException("its key has " + describe(name)));
         }
         problem = field.map(name -> InputProblem.KEY_FIELD_UNREAD.of(
-                stage.input(), "keys of " + stage.input() + " have " + describe(name)));
+                stage.input(), "reads keys of " + stage.input() + " that have " + describe(name)));
         return Optional.empty();
     }
 
