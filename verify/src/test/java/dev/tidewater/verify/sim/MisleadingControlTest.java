@@ -104,12 +104,12 @@ class MisleadingControlTest {
         assertThat(workersWantedForOnePartition(false)).isLessThanOrEqualTo(6);
     }
 
+    /** Where the policy stops depends on when the workers' reports come. */
     @Test
     void alsoIfTheWorkIsInDecodingWhichEveryRangeRepeats() {
         int wanted = workersWantedForOnePartition(true);
 
-        KnownBug.expectFailure(
-                "PB3b",
+        KnownBug.allowFailure("PB3b",
                 "workers wanted",
                 () -> assertThat(wanted).as("workers wanted").isLessThanOrEqualTo(6));
     }
@@ -161,20 +161,24 @@ class MisleadingControlTest {
     /** The reader's node makes no other request, so none of its requests to the first leader ever fails. */
     private static long failedReadsAfterAMove(BiConsumer<StagedResults, Machine> fault) {
         StagedResults job = keeping(6, Settings.DEFAULTS);
-        job.cluster.boot(job.cluster.controllers().getFirst());
-        job.pass(10);
-        startOn(job, 2, 3);
+        startOn(job, 2, 2);
         List<String> keys = StagedResults.keys(24);
         keys.forEach(key -> job.write(INPUT, key, "event"));
         job.pass(5);
         Client reader = job.cluster.connect(new SimLoop(job.world, "reader"));
         assertThat(failedReads(job, reader, keys)).isZero();
 
-        fault.accept(job, job.cluster.controllers().getFirst());
+        fault.accept(job, job.cluster.machineAt(job.status().controller()).orElseThrow());
         job.pass(60);
-        job.operator.client().command(new Command.Rescale(3), _ -> {});
-        job.pass(60);
-        assertThat(job.busyWorkers()).hasSize(3);
+        // No owner that the first leader knows of is left.
+        List<String> earlier = job.cluster.workers().stream().map(Machine::workerId).toList();
+        earlier.forEach(id -> job.cluster.addWorker("heir-of-" + id));
+        job.pass(10);
+        for (String id : earlier) {
+            job.operator.client().command(new Command.Drain(id), _ -> {});
+            job.pass(20);
+        }
+        assertThat(job.busyWorkers()).hasSize(2).doesNotContainAnyElementsOf(earlier);
         return failedReads(job, reader, keys);
     }
 

@@ -75,6 +75,28 @@ class NeedlessQuestionsTest {
         KnownBug.expectFailure("KB7", "believe-time", () -> assertThat(problems).isEmpty());
     }
 
+    @Test
+    void oneCallMayEmitFourMegabytes() {
+        assertThat(problemsAfterOneCallEmits(4_000)).isEmpty();
+    }
+
+    @Test
+    void orTen() {
+        List<String> problems = problemsAfterOneCallEmits(10_000);
+
+        KnownBug.expectFailure("US2", "skip-record", () -> assertThat(problems).isEmpty());
+    }
+
+    private static List<String> problemsAfterOneCallEmits(int kilobytes) {
+        StagedResults job = new StagedResults(Job.reading(INPUT, TEXT, TEXT)
+                .writing(RESULTS)
+                .process((_, result, context) -> StagedResults.keys(kilobytes).forEach(key -> context.emit(RESULTS, key, result)))) {};
+        job.startOneWorker();
+        job.write(INPUT, "key", "x".repeat(1_000));
+        job.pass(30);
+        return job.problems();
+    }
+
     private static List<String> problemsAfterFollowersStallFor(long millis) {
         Joining job = new Joining();
         Runnable mend = job.cluster.kafka().stallReplicationOf(new Partition(INPUT, 0));

@@ -1,5 +1,9 @@
 package dev.tidewater.verify.sim;
 
+import java.util.ArrayList;
+import dev.tidewater.engine.port.OutputRecords.Entry;
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -27,12 +31,12 @@ class WalkAfterPutsTest extends StagedResults {
 
     @Test
     void itIsCheapIfTheLookupsWereAnsweredFirst() {
-        assertThat(bytesPerEntry(2)).isLessThan(MAX_BYTES_PER_ENTRY);
+        assertThat(bytesPerEntry(true)).isLessThan(MAX_BYTES_PER_ENTRY);
     }
 
     @Test
     void alsoIfLookupsPutsAndTheWalkComeInOneBacklog() {
-        long bytes = bytesPerEntry(0);
+        long bytes = bytesPerEntry(false);
 
         KnownBug.expectFailure(
                 "SX5",
@@ -40,25 +44,36 @@ class WalkAfterPutsTest extends StagedResults {
                 () -> assertThat(bytes).as("bytes for each entry").isLessThan(MAX_BYTES_PER_ENTRY));
     }
 
-    private long bytesPerEntry(int secondsAfterTheLookups) {
+    private long bytesPerEntry(boolean areLookupsAnsweredFirst) {
         startOneWorker();
         write(INPUT, "key", "put 0");
         write(INPUT, "key", "put 500");
         pass(scenario.settings().snapshotAge().toSeconds() + 30);
         whileTheWorkersAreAway(() -> {});
 
-        IntStream.rangeClosed(1, 4).forEach(lookup -> write(INPUT, "key", "get " + (250 * lookup + 1)));
-        pass(secondsAfterTheLookups);
-        for (int first = STORED; first < STORED + ADDED; first += 500) {
-            write(INPUT, "key", "put " + first);
+        List<String> lookups = IntStream.rangeClosed(1, 4).mapToObj(lookup -> "get " + (250 * lookup + 1)).toList();
+        List<String> backlog = new ArrayList<>();
+        if (areLookupsAnsweredFirst) {
+            writeAtOnce(lookups);
+            pass(2);
+        } else {
+            backlog.addAll(lookups);
         }
-        write(INPUT, "key", "walk");
+        for (int first = STORED; first < STORED + ADDED; first += 500) {
+            backlog.add("put " + first);
+        }
+        backlog.add("walk");
+        writeAtOnce(backlog);
         long before = allocatedBytes();
         pass(1);
         long bytes = allocatedBytes() - before;
 
         assertThat(healthyResults(1)).containsExactly("" + (STORED + ADDED));
         return bytes / (STORED + ADDED);
+    }
+
+    private void writeAtOnce(List<String> events) {
+        only(INPUT).produce(events.stream().map(event -> new Entry(TEXT.encode("key"), TEXT.encode(event), List.of())).toList(), nowMillis(), 0);
     }
 
     private static long allocatedBytes() {
