@@ -39,6 +39,7 @@ final class StageParts<K, V> implements Cloneable {
 
     KeyLayout keyLayout = KeyLayout.SENDERS_BYTES;
     boolean isFront;
+    boolean passesKeysOn;
     KeyUse keyUse = KeyUse.STATE;
 
     @Nullable
@@ -47,6 +48,7 @@ final class StageParts<K, V> implements Cloneable {
     List<KeyedFunction<K, V>> onLate = List.of();
     List<String> startsAfter = List.of();
     List<String> takesOnlyRowsFrom = List.of();
+    List<String> givesResultsAloneFor = List.of();
 
     /** {@link Stage} wraps the functions in this. */
     Expiry expiry = new Expiry();
