@@ -716,6 +716,7 @@
 - [RD5. Behind a `keyBy`, `status` says healthy for a while in an old backlog](bugs/bug-RD5-an-old-backlog-passes-for-healthy.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
+- [RP4. A sliding window whose panes exceeded 128 MiB blocked for good](bugs/bug-RP4-a-long-sliding-window-blocks.md)
 - [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)
 - [RP5a. A worker with a full heap could die with no message and no mark](bugs/bug-RP5a-a-second-thread-halts-first.md)
 - [RP6a. A blocked job kept asking for machines that it could not use](bugs/bug-RP6a-a-blocked-job-keeps-its-wish.md)
@@ -739,6 +740,9 @@
 - [ST2. When keys are hot in turn, the controller stops cutting them out](bugs/bug-ST2-hot-keys-in-turn.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
+- [ST3b. Events wait for all the timers of their range that fall due together](bugs/bug-ST3b-events-wait-for-other-keys-timers.md)
+- [ST4. A slow store makes a failover several times as long for keys that were not in use](bugs/bug-ST4-a-slow-store-slows-a-failover.md)
+- [ST5. A growth of a job with several stages and 48 partitions can add over 500 ms](bugs/bug-ST5-a-growth-of-several-stages-is-at-the-limit.md)
 - [SV1. An import connected stages whose watermarks differed](bugs/bug-SV1-import-connects-stages-in-different-times.md)
 - [SV2. An import let a new reader repeat a topic's records](bugs/bug-SV2-import-repeats-through-a-new-reader.md)
 - [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
@@ -900,6 +904,7 @@
 - [US1. With a time to live in event time, a late event's repeat was charged twice](bugs/bug-US1-late-repeat-charged-twice.md)
 - [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
 - [US14. A few milliseconds between a node's two clocks gave a join a later row](bugs/bug-US14-short-leap-undoes-a-joins-order.md)
+- [US2. A call that writes and emits over 8 MiB blocks its range](bugs/bug-US2-a-call-that-writes-too-much-blocks.md)
 - [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [UW1. A held record's dead letter was an internal frame](bugs/bug-UW1-a-held-records-dead-letter.md)
 - [UW2. An accepted upgrade that gives a source its first state blocks every partition](bugs/bug-UW2-a-first-state-blocks-every-partition.md)

@@ -9,7 +9,7 @@ It was found in an outside test of 47b3386f1, on real processes. By hand, 1, 2, 
 Every range decodes its whole partition to learn the watermark (`RecordTimes`). `WorkloadMeter` counts that as work, so the work rises with the size. `LoadPolicy.hasGrownInVain` compares busy time, which rises too.
 
 ## Test
-`MisleadingControlTest.alsoIfTheWorkIsInDecodingWhichEveryRangeRepeats` is expected to fail. It passes if the work is in the function.
+`MisleadingControlTest.alsoIfTheWorkIsInDecodingWhichEveryRangeRepeats` is allowed to fail, and does on most seeds. On others the policy stops at four workers. It passes if the work is in the function.
 
 ## A way around it
 Give the input more partitions, or lower the limit of `--autoscale`.

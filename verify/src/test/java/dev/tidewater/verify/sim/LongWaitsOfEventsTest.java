@@ -1,20 +1,20 @@
 package dev.tidewater.verify.sim;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import dev.tidewater.api.Job;
-import dev.tidewater.engine.KnownBug;
-import java.util.List;
-import dev.tidewater.engine.protocol.Settings;
-import dev.tidewater.verify.sim.ports.SimLoop;
-import org.junit.jupiter.api.Test;
-import dev.tidewater.api.Timer;
-import static org.assertj.core.api.Assertions.assertThat;
-import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
-
 import static dev.tidewater.verify.sim.StagedCounts.INPUT;
 import static dev.tidewater.verify.sim.StagedResults.RESULTS;
 import static dev.tidewater.verify.sim.StagedResults.TEXT;
+import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Timer;
+import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.protocol.Settings;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Events must not wait long for other keys' timers, nor for many requests to a slow store in turn. */
 class LongWaitsOfEventsTest {
@@ -29,7 +29,10 @@ class LongWaitsOfEventsTest {
     void alsoTenSecondsOfThem() {
         long seconds = secondsBehindTimers(10_000);
 
-        KnownBug.expectFailure("ST3b", "the event's wait", () -> assertThat(seconds).as("the event's wait").isLessThan(2));
+        KnownBug.expectFailure(
+                "ST3b",
+                "the event's wait",
+                () -> assertThat(seconds).as("the event's wait").isLessThan(2));
     }
 
     @Test
@@ -41,7 +44,10 @@ class LongWaitsOfEventsTest {
     void alsoForOthers() {
         long millis = millisOfAFailoverWithASlowStore(false);
 
-        KnownBug.expectFailure("ST4", "the longest wait", () -> assertThat(millis).as("the longest wait").isLessThan(3 * STORE_MILLIS));
+        KnownBug.expectFailure(
+                "ST4",
+                "the longest wait",
+                () -> assertThat(millis).as("the longest wait").isLessThan(3 * STORE_MILLIS));
     }
 
     /** The timers are due together, and take a millisecond each. */
@@ -72,7 +78,8 @@ class LongWaitsOfEventsTest {
 
     /** Each key has a large map, of which an event needs one entry. */
     private static long millisOfAFailoverWithASlowStore(boolean wereInUse) {
-        StagedMaps job = new StagedMaps(Sizes.settings(Settings.DEFAULTS.commitBytes(), Settings.DEFAULTS.cacheBytes(), 1 << 20)) {};
+        StagedMaps job = new StagedMaps(
+                Sizes.settings(Settings.DEFAULTS.commitBytes(), Settings.DEFAULTS.cacheBytes(), 1 << 20)) {};
         job.startWithColdMaps(100, 1_000);
         for (int round = 0; round < 3; round++) {
             IntStream.range(0, 100).forEach(key -> job.send(key, wereInUse ? 500 : 0, 1));

@@ -109,7 +109,8 @@ class MisleadingControlTest {
     void alsoIfTheWorkIsInDecodingWhichEveryRangeRepeats() {
         int wanted = workersWantedForOnePartition(true);
 
-        KnownBug.allowFailure("PB3b",
+        KnownBug.allowFailure(
+                "PB3b",
                 "workers wanted",
                 () -> assertThat(wanted).as("workers wanted").isLessThanOrEqualTo(6));
     }
@@ -171,7 +172,8 @@ class MisleadingControlTest {
         fault.accept(job, job.cluster.machineAt(job.status().controller()).orElseThrow());
         job.pass(60);
         // No owner that the first leader knows of is left.
-        List<String> earlier = job.cluster.workers().stream().map(Machine::workerId).toList();
+        List<String> earlier =
+                job.cluster.workers().stream().map(Machine::workerId).toList();
         earlier.forEach(id -> job.cluster.addWorker("heir-of-" + id));
         job.pass(10);
         for (String id : earlier) {

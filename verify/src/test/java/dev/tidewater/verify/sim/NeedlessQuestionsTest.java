@@ -90,7 +90,8 @@ class NeedlessQuestionsTest {
     private static List<String> problemsAfterOneCallEmits(int kilobytes) {
         StagedResults job = new StagedResults(Job.reading(INPUT, TEXT, TEXT)
                 .writing(RESULTS)
-                .process((_, result, context) -> StagedResults.keys(kilobytes).forEach(key -> context.emit(RESULTS, key, result)))) {};
+                .process((_, result, context) ->
+                        StagedResults.keys(kilobytes).forEach(key -> context.emit(RESULTS, key, result)))) {};
         job.startOneWorker();
         job.write(INPUT, "key", "x".repeat(1_000));
         job.pass(30);

@@ -1,9 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import java.util.ArrayList;
-import dev.tidewater.engine.port.OutputRecords.Entry;
-import java.util.List;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -12,7 +8,10 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -51,7 +50,9 @@ class WalkAfterPutsTest extends StagedResults {
         pass(scenario.settings().snapshotAge().toSeconds() + 30);
         whileTheWorkersAreAway(() -> {});
 
-        List<String> lookups = IntStream.rangeClosed(1, 4).mapToObj(lookup -> "get " + (250 * lookup + 1)).toList();
+        List<String> lookups = IntStream.rangeClosed(1, 4)
+                .mapToObj(lookup -> "get " + (250 * lookup + 1))
+                .toList();
         List<String> backlog = new ArrayList<>();
         if (areLookupsAnsweredFirst) {
             writeAtOnce(lookups);
@@ -73,7 +74,13 @@ class WalkAfterPutsTest extends StagedResults {
     }
 
     private void writeAtOnce(List<String> events) {
-        only(INPUT).produce(events.stream().map(event -> new Entry(TEXT.encode("key"), TEXT.encode(event), List.of())).toList(), nowMillis(), 0);
+        only(INPUT)
+                .produce(
+                        events.stream()
+                                .map(event -> new Entry(TEXT.encode("key"), TEXT.encode(event), List.of()))
+                                .toList(),
+                        nowMillis(),
+                        0);
     }
 
     private static long allocatedBytes() {
