@@ -8,7 +8,10 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.MapSpec;
 import dev.tidewater.api.MapState;
 import dev.tidewater.engine.KnownBug;
+import dev.tidewater.engine.port.OutputRecords.Entry;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -27,12 +30,12 @@ class WalkAfterPutsTest extends StagedResults {
 
     @Test
     void itIsCheapIfTheLookupsWereAnsweredFirst() {
-        assertThat(bytesPerEntry(2)).isLessThan(MAX_BYTES_PER_ENTRY);
+        assertThat(bytesPerEntry(true)).isLessThan(MAX_BYTES_PER_ENTRY);
     }
 
     @Test
     void alsoIfLookupsPutsAndTheWalkComeInOneBacklog() {
-        long bytes = bytesPerEntry(0);
+        long bytes = bytesPerEntry(false);
 
         KnownBug.expectFailure(
                 "SX5",
@@ -40,25 +43,44 @@ class WalkAfterPutsTest extends StagedResults {
                 () -> assertThat(bytes).as("bytes for each entry").isLessThan(MAX_BYTES_PER_ENTRY));
     }
 
-    private long bytesPerEntry(int secondsAfterTheLookups) {
+    private long bytesPerEntry(boolean areLookupsAnsweredFirst) {
         startOneWorker();
         write(INPUT, "key", "put 0");
         write(INPUT, "key", "put 500");
         pass(scenario.settings().snapshotAge().toSeconds() + 30);
         whileTheWorkersAreAway(() -> {});
 
-        IntStream.rangeClosed(1, 4).forEach(lookup -> write(INPUT, "key", "get " + (250 * lookup + 1)));
-        pass(secondsAfterTheLookups);
-        for (int first = STORED; first < STORED + ADDED; first += 500) {
-            write(INPUT, "key", "put " + first);
+        List<String> lookups = IntStream.rangeClosed(1, 4)
+                .mapToObj(lookup -> "get " + (250 * lookup + 1))
+                .toList();
+        List<String> backlog = new ArrayList<>();
+        if (areLookupsAnsweredFirst) {
+            writeAtOnce(lookups);
+            pass(2);
+        } else {
+            backlog.addAll(lookups);
         }
-        write(INPUT, "key", "walk");
+        for (int first = STORED; first < STORED + ADDED; first += 500) {
+            backlog.add("put " + first);
+        }
+        backlog.add("walk");
+        writeAtOnce(backlog);
         long before = allocatedBytes();
         pass(1);
         long bytes = allocatedBytes() - before;
 
         assertThat(healthyResults(1)).containsExactly("" + (STORED + ADDED));
         return bytes / (STORED + ADDED);
+    }
+
+    private void writeAtOnce(List<String> events) {
+        only(INPUT)
+                .produce(
+                        events.stream()
+                                .map(event -> new Entry(TEXT.encode("key"), TEXT.encode(event), List.of()))
+                                .toList(),
+                        nowMillis(),
+                        0);
     }
 
     private static long allocatedBytes() {
