@@ -406,6 +406,7 @@
 - [FL4. Each failover after an election reads the outputs' last minutes again](bugs/bug-FL4-each-failover-reads-the-outputs-again.md)
 - [FL5. A whole restart made its plan while most workers were still waiting to join](bugs/bug-FL5-restart-planned-too-soon.md)
 - [FR1. A table that is written round robin still loaded stale rows](bugs/bug-FR1-a-round-robin-table-loads-stale-rows.md)
+- [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
 - [G1. A leader that woke from a freeze could trim a replaced journal](bugs/bug-G1-trim-of-a-replaced-journal.md)
 - [G10. A worker missed a fence that lay at the offset of a lost commit](bugs/bug-G10-fence-in-the-place-of-a-lost-commit.md)
 - [G11. An offline output was asked again and again for every fenced term](bugs/bug-G11-offline-output-asked-for-every-term.md)

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  * @param generation how often its topic had grown when it was sent
  * @param metMillis the watermark of its own partition if it is late, or else {@link #ON_TIME}
  * @param origin a hash of its topic and its key there
- * @param partition stands for its partition and its topic's id, if it is on the way to a join's table. Two offsets compare only if this is equal
+ * @param partition stands for its partition, its topic's id and its input's last reset, if it is on the way to a join's table. Two offsets compare only if this is equal
  */
 public record SourceMark(int generation, long offset, long metMillis, int origin, long partition) {
     public static final long ON_TIME = Long.MIN_VALUE;

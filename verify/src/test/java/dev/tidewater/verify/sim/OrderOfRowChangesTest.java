@@ -16,7 +16,9 @@ import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.protocol.Command;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.engine.protocol.RemedyAnswer;
 import dev.tidewater.verify.sim.jobs.Spellings;
 import dev.tidewater.verify.sim.ports.SimPartition;
 import java.time.Duration;
@@ -283,6 +285,67 @@ class OrderOfRowChangesTest {
                 LOWER.forEach(customer -> write(ROWS, version + " contract of " + customer, customer + " " + version));
                 pass(3);
             }
+        }
+    }
+
+    /** Each row has had a change, and its next has another sender's key. */
+    @Nested
+    class ARowWithANoteOfItsLastChange extends Rows {
+        ARowWithANoteOfItsLastChange() {
+            super(joiningARekeyedTable(), 4);
+        }
+
+        @Test
+        void takesABackdatedChangeThatFollowsAtOnce() {
+            startJoining();
+            pass(10);
+            for (String customer : LOWER) {
+                change(customer, "first", 0);
+                passMillis(40);
+                change(customer, "second", 60_000);
+                passMillis(330);
+            }
+
+            assertThat(lookUpEachRow()).containsOnly("second");
+        }
+
+        @Test
+        void takesAChangeThatUsesTheOffsetOfALostOne() {
+            startJoining();
+            IntStream.range(0, 5).forEach(_ -> LOWER.forEach(customer -> change(customer, "lost", 0)));
+            pass(10);
+
+            cluster.kafka().partitions(ROWS).forEach(partition -> partition.truncate(0));
+            refillAndReadAgain(0);
+
+            assertThat(lookUpEachRow()).containsOnly("refilled");
+        }
+
+        @Test
+        void takesTheOlderStampsOfATopicThatIsCreatedAgain() {
+            startJoining();
+            LOWER.forEach(customer -> change(customer, "first", 0));
+            pass(10);
+
+            cluster.kafka().recreate(ROWS, 4);
+            refillAndReadAgain(600_000);
+
+            assertThat(lookUpEachRow()).containsOnly("refilled");
+        }
+
+        private void refillAndReadAgain(long ageMillis) {
+            LOWER.forEach(customer -> change(customer, "refilled", ageMillis));
+            pass(20);
+            List<InputState.Position> starts = IntStream.range(0, 4)
+                    .mapToObj(partition -> new InputState.Position(partition, 0))
+                    .toList();
+            assertThat(order(new Remedy.ResetInput(ROWS, false, starts)).kind()).isEqualTo(RemedyAnswer.Kind.APPLIED);
+            pass(20);
+        }
+
+        private void change(String customer, String version, long ageMillis) {
+            String contract = version + " contract of " + customer;
+            write(partitionOf(ROWS, contract), contract, customer + " " + version, nowMillis() - ageMillis);
         }
     }
 

@@ -6,9 +6,7 @@ import dev.tidewater.api.spi.SourceMark;
 import dev.tidewater.api.spi.TableLookup;
 import dev.tidewater.engine.keyspace.KeyGroups;
 import dev.tidewater.engine.keyspace.Range;
-import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.port.TopicId;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.protocol.JobTopology;
@@ -166,14 +164,14 @@ public final class Joins {
                 : lookup.hasRowsAsSent() && !lookup.sides().sharesKeyOrder() && topology.has(Feature.ORDERED_ROWS);
     }
 
-    /** See {@link SourceMark#partition}. It is the same in a job from a savepoint, and differs once the topic has been created again. */
+    /** See {@link SourceMark#partition}. */
     public long nameInMarks(int partition) {
         if (!topology.has(Feature.ORDERED_ROWS)) {
             return SourceMark.UNKNOWN_PARTITION;
         }
-        Partition place = topology.locate(partition);
-        TopicId id = topology.inputs().get(topology.stageOf(partition)).state().topicId();
-        return ((id.low() ^ ((long) place.topic().hashCode() << Integer.SIZE)) + place.index()) & Long.MAX_VALUE;
+        JobTopology.Input input = topology.inputs().get(topology.stageOf(partition));
+        return RowOrder.nameOf(
+                input.topic(), input.state(), topology.locate(partition).index());
     }
 
     /** A time of day after which all that a range has yet to process reached Kafka. Only one that reads an input can know of one. */

@@ -3,6 +3,7 @@ package dev.tidewater.engine.worker.join;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.spi.SourceMark;
+import dev.tidewater.engine.protocol.InputState;
 import dev.tidewater.engine.time.SourceTime;
 import dev.tidewater.engine.time.Stamper;
 import dev.tidewater.engine.time.WatermarkRule;
@@ -18,8 +19,12 @@ import java.util.Optional;
  * newer one.
  *
  * <p>Offsets order the changes of one partition. Those of two go by the windows in which they reached Kafka, and by their timestamps if these overlap.
+ * Only windows compare across two <em>readings</em> of a table. A reset of its input begins a new reading, and so does another topic.
  */
 final class RowOrder {
+    /** The low bits of a partition's name are its index. */
+    private static final int INDEX_BITS = 20;
+
     /**
      * A change of the row.
      *
@@ -95,6 +100,16 @@ final class RowOrder {
         return SourceMark.of(context).map(mark -> new RowOrder(context, rule, source, mark, isDeletion));
     }
 
+    /** Names a partition in the present reading of its topic. A job from a savepoint of the same topic goes on with that reading. */
+    static long nameOf(String topic, InputState input, int index) {
+        long lastReset = input.resets().stream()
+                .mapToLong(reset -> reset.firstEpoch().number())
+                .max()
+                .orElse(0);
+        long reading = input.topicId().low() + 31 * (topic.hashCode() + 31 * lastReset);
+        return ((reading << INDEX_BITS) | index) & Long.MAX_VALUE;
+    }
+
     /** Deletes the note of a deleted row, once the table has delivered all that Kafka had at a time. */
     static void onSettled(Context context, long millis) {
         Latest last = context.state(JoinState.LATEST_CHANGE).get();
@@ -117,10 +132,11 @@ final class RowOrder {
                     && change.offset < other.offset
                     && change.sentAfterMillis <= other.arrivedByMillis;
         }
+        boolean isOfAnotherReading = arePlaced && change.partition >>> INDEX_BITS != other.partition >>> INDEX_BITS;
         // Such a key has moved in a growth, and its earlier partition is read first. Only a writer that learnt late of
         // the growth makes that wrong.
         boolean keepsItsPlace = change.origin == other.origin && !(arePlaced && stampTellsArrival());
-        return keepsItsPlace
+        return isOfAnotherReading || keepsItsPlace
                 ? arePlaced && rule.isSurelyBefore(change.arrivedByMillis, other.sentAfterMillis)
                 : precedes(other.stampMillis, other.sentAfterMillis, other.arrivedByMillis);
     }
@@ -139,9 +155,14 @@ final class RowOrder {
         if (change.stampMillis < 0 || change.sentAfterMillis > arrivedByMillis) {
             return false;
         }
-        return rule.isSurelyBefore(change.arrivedByMillis, sentAfterMillis)
-                || change.stampMillis < stampMillis
-                || (change.stampMillis == stampMillis && isDeletion);
+        if (rule.isSurelyBefore(change.arrivedByMillis, sentAfterMillis)) {
+            return true;
+        }
+        // A stamp from before its own window is no reason to put it ahead of a sound one.
+        boolean isAloneEarly = source.dating() == SourceTime.Dating.BY_WINDOW_AFTER_STAMP
+                && (sentAfterMillis == WatermarkRule.NONE
+                        || !SourceTime.isEarly(stampMillis, rule.timeOfDayAt(sentAfterMillis)));
+        return change.stampMillis == stampMillis ? isDeletion : change.stampMillis < stampMillis && !isAloneEarly;
     }
 
     private boolean precedes(Map.Entry<Long, EarlierRow> other) {
