@@ -321,6 +321,7 @@ final class Leader implements RpcEndpoint.Handler {
                     Request.MakeMend _,
                     Request.CheckEnd _,
                     Request.Cut _,
+                    Request.ReachTurn _,
                     Request.Resume _,
                     Request.Rewrite _,
                     Request.CopyParts _ -> RpcEndpoint.Handler.super.onRequest(request, reply);

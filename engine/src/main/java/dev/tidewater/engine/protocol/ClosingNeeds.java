@@ -9,7 +9,7 @@ import java.util.List;
  * @param emptied those that must hold no records, since the new graph could not finish them
  * @param givenUp dropped ones whose held records an operator has agreed to lose
  * @param replaced dropped ones whose closing offsets a new stage goes by
- * @param flushed all of them. A leader of release 0.3.0 leaves records waiting for their turns in any stage that is not named here
+ * @param flushed all of them. A leader of 47b3386f1 leaves records waiting for their turns in any stage that is not named here
  */
 public record ClosingNeeds(
         @Field(1) List<String> emptied,

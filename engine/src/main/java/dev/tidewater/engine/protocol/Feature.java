@@ -66,6 +66,9 @@ public enum Feature {
     /** A change of the graph stops a join's stream before its table, asks what ranges hold, and records where replaced stages stop. */
     CLOSING_CUTS(2),
 
+    /** A savepoint or a change of the graph first brings the sources to one turn. An older build would not know the request. */
+    COMMON_TURN(4),
+
     /** A range changes hands while some of its results are unpublished. */
     INHERITED_OUTPUTS(1),
 

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
@@ -146,6 +147,24 @@ public sealed interface Request {
             this(attempt, ranges, pause, timeoutMillis, Optional.empty(), Optional.empty(), false);
         }
     }
+
+    /**
+     * Leader to worker, once the job has {@link Feature#COMMON_TURN}. Answered with {@link Response.TurnReached} when these epochs are open
+     * and have passed a turn. They pass {@link Turn#NONE} at once.
+     *
+     * @param limited the stages that are to give no call a turn which is due later, until a {@link Resume} of this attempt
+     * @param timeoutMillis when the request lapses
+     * @param limitMillis when the limit does
+     */
+    @Case(1300)
+    record ReachTurn(
+            @Field(1) long attempt,
+            @Field(2) List<Epoch> epochs,
+            @Field(3) Turn turn,
+            @Field(4) List<Integer> limited,
+            @Field(5) long timeoutMillis,
+            @Field(6) long limitMillis)
+            implements Request {}
 
     /**
      * Leader to worker, in a job that is to end. Answered with {@link Response.AtEnd} if these epochs of one stage are all done.

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.protocol;
 
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.storage.cell.CellPosition;
 import dev.tidewater.engine.storage.cell.PackedKey;
@@ -103,6 +104,10 @@ public sealed interface Response {
     record Parts(
             @Field(1) List<Checkpoint> checkpoints,
             @Field(value = 100, optional = true) boolean holdsRecords) implements Response {}
+
+    /** @param highest none of the ranges has given a call a later turn, or holds a record that has one */
+    @Case(1300)
+    record TurnReached(@Field(1) Turn highest) implements Response {}
 
     @Case(13)
     record PartsCopied(

@@ -92,6 +92,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final WatermarkEmitter marks;
     private final ProgressRounds progressRounds;
     private final SavepointHandler cuts;
+    private final CommonTurnHandler commonTurn;
     private final TermHolds holds;
     private final PartCopies partCopies;
     private final StoreGuard guard;
@@ -225,6 +226,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.departures = new MigrationSource(migration, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(termContext, layout);
         this.cuts = new SavepointHandler(taskContext, ranges);
+        this.commonTurn = new CommonTurnHandler(taskContext, ranges);
         this.holds = new TermHolds(clock, committer, snapshots, cuts);
         this.partCopies = new PartCopies(termContext, migration.replay());
         this.waiver = new JournalWaiver(committer, ranges.values());
@@ -375,7 +377,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.MakeMend(Mend mend) -> new MendHandler(taskContext, ranges.values()).serve(mend, reply);
             case Request.CheckEnd check -> new EndHandler(taskContext, ranges).serve(check, reply);
             case Request.Cut cut -> cuts.serve(cut, reply);
-            case Request.Resume resume -> reply.accept(cuts.resume(resume));
+            case Request.ReachTurn reach -> commonTurn.serve(reach, reply);
+            case Request.Resume resume -> {
+                commonTurn.end(resume.attempt());
+                reply.accept(cuts.resume(resume));
+            }
             case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));
             case Request.OfController _, Request.Rewrite _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
         }
@@ -468,6 +474,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             onGranted.run();
         }
         cuts.onLeader(assignment.controller());
+        commonTurn.onLeader(assignment.controller());
         link.reportSoon();
         wake();
     }
@@ -508,6 +515,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             taskContext.committer().commitNow();
         }
         cuts.takeDue();
+        commonTurn.answerIfDue();
         progressRounds.step();
         marks.sendIfDue();
         InputFetcher inputs = taskContext.inputs();

@@ -1,5 +1,24 @@
 package dev.tidewater.verify.sim;
 
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import java.util.function.Consumer;
+import dev.tidewater.api.flow.Either;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.io.IOException;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.api.flow.KeyedFlow;
 import static dev.tidewater.verify.sim.StagedChange.BILLS;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
@@ -22,11 +41,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Two partitions meet under one key before a broadcast lookup, so records wait there for their turns. A change of the graph moves the audit of
+ * Two inputs meet under one key before a broadcast lookup, so records wait there for their turns. A change of the graph moves the audit of
  * each record from one of the two stages to the other. A record that passed the old sender and the new receiver would have no audit, or two.
  */
 class HeldThroughAChangeTest {
-    private static final String TRIPS = "trips";
+    private static final String SLOW = "slow";
+    private static final String FAST = "fast";
     private static final BroadcastTable<String, String> RATES =
             new BroadcastTable<>("rates", Codecs.STRING, Codecs.STRING);
 
@@ -38,11 +58,18 @@ class HeldThroughAChangeTest {
     private StagedChange job;
     private int rate;
 
+    /** What the leader has asked of the workers about turns. */
+    private final List<Message.Call> calls = new ArrayList<>();
+
+    private boolean isBehind;
+    private boolean losesStops;
+    private boolean hasLostAStop;
+
     @ParameterizedTest
     @CsvSource({"3, true", "3, false", "4, true", "4, false"})
     void behindABlockedSenderEachRecordGoesWhollyThroughOneGraph(int level, boolean auditsFirst) {
         start(level, graph(auditsFirst, false));
-        send(0, POISON);
+        send(SLOW, POISON);
         holdFiveTrips();
 
         change(graph(!auditsFirst, true));
@@ -52,9 +79,98 @@ class HeldThroughAChangeTest {
     }
 
     @Test
+    void theChangeWaitsForASlowSenderWhoseBacklogHasTheRowsOfItsOwnTime() {
+        start(4, graph(false, false));
+        Runnable mend = fallBehind("early");
+        holdFiveTrips();
+
+        offer(graph(true, true));
+        job.awaitProblem(UpgradeProblem.GRAPH_CHANGE_WAITING, "the same version of the broadcast tables");
+        job.world.timeline().runFor(60 * SECONDS);
+        assertThat(job.hasChanged()).isFalse();
+        mend.run();
+
+        awaitChange();
+        assertAllIsRight();
+    }
+
+    @Test
+    void whileTheTableIsQuietItWaitsForNobody() {
+        start(4, graph(false, false));
+        Runnable mend = fallBehind("early");
+
+        change(graph(true, true));
+
+        mend.run();
+        job.world.timeline().runFor(30 * SECONDS);
+        assertAllIsRight();
+    }
+
+    @Test
+    void aSenderThatHearsOfTheStopLateTakesNoLaterRecordMeanwhile() {
+        Runnable mend = partWaysBeforeTheStop(() -> {});
+
+        job.world.timeline().runFor(5 * SECONDS);
+        assertThat(job.hasChanged()).isTrue();
+        mend.run();
+
+        awaitChange();
+        assertAllIsRight();
+    }
+
+    @Test
+    void ifItHasLostItsLimitTheChangeIsCalledOff() {
+        Runnable mend = partWaysBeforeTheStop(this::liftLimits);
+
+        job.world.timeline().runFor(5 * SECONDS);
+        assertThat(job.hasChanged()).isFalse();
+        mend.run();
+
+        awaitChange();
+        assertAllIsRight();
+    }
+
+    @Test
+    void belowLevelFourNoWorkerIsAskedAboutTurns() throws IOException {
+        start(3, graph(false, false));
+
+        var _ = save(false);
+        change(graph(true, true));
+
+        assertThat(calls).isEmpty();
+        assertAllIsRight();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSavepointGivesASlowSenderTimeAndThenHasNoRecordInFlight(boolean stops) throws IOException {
+        start(4, graph(false, false));
+        Runnable mend = fallBehind("early");
+        holdFiveTrips();
+        job.world.timeline().after(SECONDS, mend);
+
+        assertThat(save(stops).parts()).noneMatch(HeldThroughAChangeTest::holdsRecords);
+
+        assertAllIsRight();
+    }
+
+    @Test
+    void aSavepointDoesNotWaitLongAndTheJobGoesOn() throws IOException {
+        start(4, graph(false, false));
+        Runnable mend = fallBehind("early");
+        holdFiveTrips();
+
+        assertThat(save(false).parts()).anyMatch(HeldThroughAChangeTest::holdsRecords);
+
+        mend.run();
+        job.world.timeline().runFor(30 * SECONDS);
+        assertAllIsRight();
+    }
+
+    @Test
     void theBlockedSendersBacklogHasTheRowsOfItsOwnTime() {
         start(4, graph(true, false));
-        send(0, POISON);
+        send(SLOW, POISON);
         holdFiveTrips();
 
         change(graph(true, true));
@@ -63,11 +179,11 @@ class HeldThroughAChangeTest {
                 "HL1", "fare poison 6", () -> assertThat(billsOf("fare")).containsExactlyInAnyOrderElementsOf(fares));
     }
 
-    /** They are in partition 1, and wait for partition 0. */
+    /** They wait for the slow input. */
     private void holdFiveTrips() {
         for (int i = 0; i < 5; i++) {
             raiseRate();
-            send(1, "trip" + i);
+            send(FAST, "trip" + i);
         }
         job.world.timeline().runFor(5 * SECONDS);
         assertThat(billsOf("fare")).as("the fares while the records are held").hasSize(2);
@@ -76,18 +192,104 @@ class HeldThroughAChangeTest {
     private void start(int level, Job first) {
         job = new StagedChange(first, first);
         job.cluster.pinFeatureLevel(level);
+        job.cluster.tap((_, ports) -> NetworkTap.around(withSlowInput(ports), this::passes));
         job.start(2);
         raiseRate();
         job.world.timeline().runFor(10 * SECONDS);
-        send(0, "first");
-        send(1, "second");
+        send(SLOW, "first");
+        send(FAST, "second");
         job.await("the first fares", () -> billsOf("fare").size() == 2);
     }
 
+    /** No read of the slow input is answered until the answer is run. */
+    private Runnable fallBehind(String trip) {
+        send(SLOW, trip);
+        isBehind = true;
+        return () -> isBehind = false;
+    }
+
+    @SuppressWarnings("unchecked")
+    private Ports withSlowInput(Ports ports) {
+        return LogTap.through(ports, (_, method, arguments) -> {
+            if (method.getName().equals("readOn") && ((Partition) arguments[0]).topic().equals(SLOW)) {
+                Consumer<Result<Records>> then = (Consumer<Result<Records>>) arguments[4];
+                arguments[4] = (Consumer<Result<Records>>) answer -> unlessBehind(ports, () -> then.accept(answer));
+            }
+            return method.invoke(ports.log(), arguments);
+        });
+    }
+
+    private void unlessBehind(Ports ports, Runnable action) {
+        if (isBehind) {
+            ports.loop().schedule(100 * MILLIS, () -> unlessBehind(ports, action));
+        } else {
+            action.run();
+        }
+    }
+
+    /** Once the inputs are at one turn, and before the workers hear of the stop, the fast input gets a later record than the slow one. */
+    private Runnable partWaysBeforeTheStop(Runnable first) {
+        start(4, graph(false, false));
+        losesStops = true;
+        offer(graph(true, true));
+        assertThat(job.world.timeline().runUntil(() -> hasLostAStop, 120 * SECONDS)).isTrue();
+        first.run();
+        Runnable mend = fallBehind("early");
+        raiseRate();
+        send(FAST, "late");
+        job.world.timeline().runFor(500 * MILLIS);
+        losesStops = false;
+        return mend;
+    }
+
+    /** As a move of the sources would. */
+    private void liftLimits() {
+        Message.Call last = calls.getLast();
+        Request resume = new Request.Resume(((Request.ReachTurn) last.request()).attempt());
+        Network network = job.cluster.bind(new SimLoop(job.world, "stranger"));
+        byte[] call = Message.FORMAT.encode(new Message.Call(1, network.address(), last.instance(), resume, last.sender()));
+        for (Machine worker : job.cluster.workers()) {
+            // The dice decide on which of these two ports it listens.
+            List.of(0, worker.lives()).forEach(port -> network.send(worker.address(port), Network.Lane.URGENT, call));
+        }
+    }
+
+    private boolean passes(Message message) {
+        if (message instanceof Message.Call call && call.request() instanceof Request.ReachTurn) {
+            calls.add(call);
+        }
+        boolean isLost = losesStops && message instanceof Message.Assignment assignment && assignment.stop().isPresent();
+        hasLostAStop |= isLost;
+        return !isLost;
+    }
+
+    private Savepoint save(boolean stops) throws IOException {
+        job.operator.client().save("", stops, _ -> {});
+        job.world.timeline().runFor(30 * SECONDS);
+        return new Catalog(job.cluster.store().connect("operator")).list().getFirst().manifest().orElseThrow();
+    }
+
+    private static boolean holdsRecords(Checkpoint part) {
+        return part.broadcastPast().filter(BroadcastPast::mayHoldRecords).isPresent();
+    }
+
     private void change(Job next) {
+        offer(next);
+        awaitChange();
+    }
+
+    private void offer(Job next) {
         job.offer(next, List.of(), InputStarts.NONE, List.of("new1", "new2"));
+    }
+
+    private void awaitChange() {
         job.await("the change", job::hasChanged);
         job.world.timeline().runFor(30 * SECONDS);
+    }
+
+    private void assertAllIsRight() {
+        assertThat(billsOf("audit")).containsExactlyInAnyOrderElementsOf(audits);
+        assertThat(billsOf("fare")).containsExactlyInAnyOrderElementsOf(fares);
     }
 
     /** No record is sent so near to it that either rate would be right. */
@@ -97,15 +299,10 @@ class HeldThroughAChangeTest {
         job.world.timeline().runFor(10 * MILLIS);
     }
 
-    private void send(int partition, String trip) {
+    private void send(String topic, String trip) {
         audits.add("audit " + trip);
         fares.add("fare " + trip + " " + rate);
-        Entry record = new Entry(Codecs.STRING.encode(trip), Codecs.STRING.encode(trip), List.of());
-        job.cluster
-                .kafka()
-                .partitions(TRIPS)
-                .get(partition)
-                .produce(List.of(record), job.world.timeline().wallMillis(), 0);
+        job.send(topic, "key", trip);
     }
 
     private List<String> billsOf(String kind) {
@@ -114,25 +311,36 @@ class HeldThroughAChangeTest {
 
     private static Job graph(boolean auditsFirst, boolean isNew) {
         Pipeline pipeline = new Pipeline();
-        Flow<String, String> trips = pipeline.from(
-                        Job.reading(TRIPS, Codecs.STRING, Codecs.STRING).partitionedBy(Partitioner.NONE))
-                .map(trip -> {
-                    if (trip.equals(POISON) && !isNew) {
-                        throw new IllegalStateException("a bug");
-                    }
-                    return trip;
-                });
-        Flow<String, String> arrived = trips.keyBy(_ -> "all", Codecs.STRING, Codecs.STRING)
-                .process("priced", (_, trip, _, out) -> out.accept(trip));
+        Flow<String, String> slow = tripsIn(SLOW, pipeline, isNew);
+        Flow<String, String> fast = tripsIn(FAST, pipeline, isNew);
+        Flow<String, String> arrived = together(slow).connect(together(fast)).process("priced", (_, trip, _, out) -> out.accept(switch (trip) {
+    case Either.Left<String, String>(String text) -> text;
+    case Either.Right<String, String>(String text) -> text;
+}));
         arrived.join(RATES, _ -> "rate", (trip, row) -> "fare " + trip + " " + row.orElse("none"))
                 .to(BILLS);
-        (auditsFirst ? trips : arrived).map(trip -> "audit " + trip).to(BILLS);
+        for (Flow<String, String> audited : auditsFirst ? List.of(slow, fast) : List.of(arrived)) {
+            audited.map(trip -> "audit " + trip).to(BILLS);
+        }
         if (isNew) {
-            trips.keyBy(_ -> "all", Codecs.STRING, Codecs.STRING)
+            together(fast)
                     .aggregate("extra", Aggregate.count())
                     .map(count -> "count " + count)
                     .to(BILLS);
         }
         return pipeline.job();
+    }
+
+    private static Flow<String, String> tripsIn(String topic, Pipeline pipeline, boolean isNew) {
+        return pipeline.from(Job.reading(topic, Codecs.STRING, Codecs.STRING)).map(trip -> {
+            if (trip.equals(POISON) && !isNew) {
+                throw new IllegalStateException("a bug");
+            }
+            return trip;
+        });
+    }
+
+    private static KeyedFlow<String, String> together(Flow<String, String> trips) {
+        return trips.keyBy(_ -> "all", Codecs.STRING, Codecs.STRING);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.engine.controller.graph;
 
+import dev.tidewater.engine.controller.savepoints.CommonTurn;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -62,6 +63,9 @@ public final class GraphDrainer {
     private int callOffs;
     private String lastFailure = "";
     private long nextAttemptNanos;
+
+    /** That of the last drain. */
+    private Optional<CommonTurn> commonTurn = Optional.empty();
 
     /** The offer whose last attempt found records that no drain releases. */
     private Optional<Long> refusedOffer = Optional.empty();
@@ -232,19 +236,36 @@ public final class GraphDrainer {
                 needsOf(Objects.requireNonNull(offers.get(offer)).offer()),
                 state.layout().has(Feature.CLOSING_CUTS));
         Cut.rehearse(plan.rehearsal(), context, heartbeats, timeout(), result -> {
-            rehearsing = false;
             refusedOffer = Optional.empty();
             if (result instanceof Result.Failed<List<Checkpoint>> failed) {
-                lastFailure = explain(failed, plan);
                 refusedOffer = Optional.of(offer).filter(_ -> failed.fault() == Result.Fault.REFUSED);
-                nextAttemptNanos = context.nanos() + context.failureTimeoutNanos() / 2;
-            } else if (hindranceTo(offer).isEmpty()) {
-                LOG.info("Stopping the job's stages, for a change of its graph");
-                SavepointId attempt = SavepointId.of(
-                        context.topics().job(), context.ports().random().nextLong());
-                step(plan, LoggedGraph.Drain.underWay(offer, new Stop(attempt, 0, false)), new TreeMap<>());
+                putOff(explain(failed, plan));
+            } else if (hindranceTo(offer).isPresent()) {
+                rehearsing = false;
+            } else {
+                CommonTurn turn = new CommonTurn(context, heartbeats, timeout());
+                turn.reach(failure -> failure.ifPresentOrElse(this::putOff, () -> begin(offer, plan, turn)));
             }
         });
+    }
+
+    private void putOff(String why) {
+        rehearsing = false;
+        lastFailure = why;
+        nextAttemptNanos = context.nanos() + context.failureTimeoutNanos() / 2;
+    }
+
+    private void begin(long offer, DrainPlan plan, CommonTurn turn) {
+        rehearsing = false;
+        if (hindranceTo(offer).isPresent()) {
+            turn.release();
+            return;
+        }
+        LOG.info("Stopping the job's stages, for a change of its graph");
+        commonTurn = Optional.of(turn);
+        SavepointId attempt =
+                SavepointId.of(context.topics().job(), context.ports().random().nextLong());
+        step(plan, LoggedGraph.Drain.underWay(offer, new Stop(attempt, 0, false)), new TreeMap<>());
     }
 
     /** @param closed the checkpoints of each stage that has been cut since it stopped */
@@ -259,6 +280,8 @@ public final class GraphDrainer {
         Consumer<Result<List<Checkpoint>>> onCut = result -> ifStillAt(drain, () -> {
             switch (result) {
                 case Result.Failed<List<Checkpoint>> failed -> callOff(explain(failed, plan));
+                case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) when exceedCommonTurn(parts) ->
+                    callOff("a range went on to a later version of a broadcast table while the others were stopping");
                 case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) -> {
                     closed.put(next.stage(), partsOf(next.stage(), parts));
                     step(plan, drain, closed);
@@ -266,6 +289,10 @@ public final class GraphDrainer {
             }
         });
         log(drain, () -> Cut.stepOf(drain.stop(), next.visits(), context, heartbeats, timeout(), onCut));
+    }
+
+    private boolean exceedCommonTurn(List<Checkpoint> parts) {
+        return commonTurn.filter(turn -> parts.stream().anyMatch(turn::isExceededBy)).isPresent();
     }
 
     private void complete(DrainPlan plan, LoggedGraph.Drain last, SortedMap<Integer, List<Checkpoint>> closed) {
@@ -324,6 +351,7 @@ public final class GraphDrainer {
 
     private void callOff(String why) {
         LOG.warn("The job goes on with its present graph for now, since {}", why);
+        commonTurn.ifPresent(CommonTurn::release);
         lastFailure = why;
         nextAttemptNanos = context.nanos()
                 + ((TIMEOUTS_BETWEEN_ATTEMPTS * context.failureTimeoutNanos()) << Math.min(callOffs++, MAX_DOUBLINGS));

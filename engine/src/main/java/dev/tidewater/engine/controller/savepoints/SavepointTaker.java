@@ -55,6 +55,7 @@ public final class SavepointTaker {
     private final StoreGuard guard;
     private final SavepointAudit audit;
     private @Nullable PartCopier copying;
+    private Optional<CommonTurn> commonTurn = Optional.empty();
     private long cutBeganNanos;
     private int pauses;
     private long drained;
@@ -225,7 +226,12 @@ public final class SavepointTaker {
     private void tryToCut(SavepointId id) {
         betweenAttempts = false;
         if (state.stopAt(id).isPresent()) {
-            tryToStop(state.stopAt(id).get());
+            Stop stop = state.stopAt(id).get();
+            if (stop.stages() == 0) {
+                atCommonTurn(id, () -> tryToStop(stop));
+            } else {
+                tryToStop(stop);
+            }
             return;
         }
         Runnable cut = () -> Cut.make(context, heartbeats, cutTimeout(), unlessFailed(id, this::onCut));
@@ -235,8 +241,22 @@ public final class SavepointTaker {
         }
         Cut.rehearse(context, heartbeats, cutTimeout(), unlessFailed(id, _ -> {
             pauses++;
-            cut.run();
+            atCommonTurn(id, cut);
         }));
+    }
+
+    /** A savepoint does not wait for a partition that is far behind. It then has the records that wait for that one in its state. */
+    private void atCommonTurn(SavepointId id, Runnable cut) {
+        CommonTurn turn = new CommonTurn(context, heartbeats, cutTimeout());
+        turn.reach(failure -> {
+            if (state.savingUnderWay(id).isEmpty()) {
+                turn.release();
+                return;
+            }
+            failure.ifPresent(why -> LOG.info("Savepoint {} may have records that wait for their turns, since {}", id, why));
+            commonTurn = Optional.of(turn);
+            cut.run();
+        });
     }
 
     /** Stopping a stage before it has drained would strand the records that are on their way to it. */
@@ -291,6 +311,7 @@ public final class SavepointTaker {
     }
 
     private void onCut(List<Checkpoint> parts) {
+        commonTurn.ifPresent(CommonTurn::release);
         context.decisions()
                 .decide(new ControlEvent.SaveCut(state.provenance().writers().size(), parts));
         carryOn(state.savings().getLast());
@@ -306,6 +327,7 @@ public final class SavepointTaker {
     }
 
     private void retry(SavepointId id, String why) {
+        commonTurn.ifPresent(CommonTurn::release);
         cutProblem = why;
         state.stopAt(id).ifPresent(this::noteDraining);
         if (context.nanos() - cutBeganNanos
@@ -325,6 +347,7 @@ public final class SavepointTaker {
     }
 
     private void end(Optional<String> failure) {
+        commonTurn.ifPresent(CommonTurn::release);
         context.decisions().decide(new ControlEvent.SaveEnded(failure));
         copying = null;
         LoggedSavepoint ended = state.savings().getLast();

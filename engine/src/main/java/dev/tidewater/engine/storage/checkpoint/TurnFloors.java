@@ -64,6 +64,11 @@ public record TurnFloors(@Field(1) Turn ofAll, @Field(2) List<Lead> leads) {
                         .toList());
     }
 
+    /** No key has come further. */
+    public Turn highest() {
+        return leads.stream().map(Lead::turn).reduce(ofAll, Turn::raisedTo);
+    }
+
     /** For keys that have changed partitions. Any of them may have come as far as the furthest. */
     TurnFloors forAnyKey() {
         return new TurnFloors(

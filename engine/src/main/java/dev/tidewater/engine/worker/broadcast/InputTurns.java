@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.broadcast;
 
+import java.util.function.LongSupplier;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
@@ -23,11 +24,15 @@ final class InputTurns implements TurnSource, Arrivals {
     private final TurnSteps steps;
     private final BooleanSupplier areGiven;
 
+    /** See {@link TurnLimit#of}. */
+    private final LongSupplier lastDueMillis;
+
     /** The progress, by the watermark that the sources had when they made it. */
     private final SteppedTime progress = new SteppedTime();
 
     InputTurns(
-            List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven) {
+            List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven, LongSupplier lastDueMillis) {
+        this.lastDueMillis = lastDueMillis;
         this.cuts = cuts;
         this.steps = steps;
         this.areGiven = areGiven;
@@ -57,8 +62,18 @@ final class InputTurns implements TurnSource, Arrivals {
     }
 
     @Override
+    public boolean isWithinLimit(InputBatch batch, int index) {
+        return !isLimited() || turnOf(batch.partition(), batch.records(), index).dueMillis() <= lastDueMillis.getAsLong();
+    }
+
+    @Override
+    public boolean isLimited() {
+        return lastDueMillis.getAsLong() != TurnLimit.NONE;
+    }
+
+    @Override
     public long watermarkLimit() {
-        long limit = Long.MAX_VALUE;
+        long limit = watermarkWithinLimit();
         for (int i = 0; i < sources.size(); i++) {
             if (!sources.get(i).catchUp()) {
                 limit = Math.min(limit, sources.get(i).knownWatermark());
@@ -69,7 +84,7 @@ final class InputTurns implements TurnSource, Arrivals {
 
     @Override
     public long knownWatermark() {
-        return sources.stream().mapToLong(PartitionTurns::knownWatermark).min().orElseThrow();
+        return sources.stream().mapToLong(PartitionTurns::knownWatermark).reduce(watermarkWithinLimit(), Math::min);
     }
 
     /** With several sources the range's watermark rises only between batches, so records that it has taken may have yet to fire their timers. */
@@ -84,7 +99,12 @@ final class InputTurns implements TurnSource, Arrivals {
             dueMillis = Math.min(dueMillis, sources.get(i).dueMillis());
             watermark = Math.min(watermark, sources.get(i).watermark());
         }
-        progress.add(watermark, ends.deliveredMillisIfPast(dueMillis));
+        long millis = ends.deliveredMillisIfPast(dueMillis);
+        if (isLimited()) {
+            // Any further, and timers in processing time would reach later polls.
+            millis = Math.min(millis, lastDueMillis.getAsLong() + 1);
+        }
+        progress.add(Math.min(watermark, watermarkWithinLimit()), millis);
         return progress.advanceTo(mark);
     }
 
@@ -128,6 +148,10 @@ final class InputTurns implements TurnSource, Arrivals {
     @Override
     public long watermarkWithin(TableCut cut, long dueMillis) {
         return Math.min(knownWatermark(), Math.max(steps.watermarkWithin(cut), steps.watermarkBefore(dueMillis)));
+    }
+
+    private long watermarkWithinLimit() {
+        return isLimited() ? steps.watermarkBefore(lastDueMillis.getAsLong() + 1) : Long.MAX_VALUE;
     }
 
     private PartitionTurns turnsOf(InputQueue source) {

@@ -74,6 +74,10 @@ public final class PolledTurns {
         return shared.givesTurns() ? last.askedMillis : Long.MAX_VALUE;
     }
 
+    Turn lastTurn() {
+        return last.turn;
+    }
+
     /** The turn of a timer whose key has come to a floor. If it is overdue, timestamps choose between that and the last poll, as in a gap. */
     Turn ofTimer(Turn floor) {
         // The floor may be in a gap, whose end the range has yet to reach.

@@ -101,7 +101,7 @@ public final class RangeTurns {
 
     /** Whether a call may be made for a record, and for those before it in its batch. If not, it sets about finding their turns. */
     public boolean admits(InputBatch batch, int index) {
-        return source.admits(batch, batch.records().offsets()[index]);
+        return source.admits(batch, batch.records().offsets()[index]) && source.isWithinLimit(batch, index);
     }
 
     /** Whether the turns are known of the records that have raised a watermark, in whichever of the range's sources. */
@@ -174,6 +174,17 @@ public final class RangeTurns {
         return sent == null ? millis -> millis : sent.newDelay()::delay;
     }
 
+    /** No call that it has made or begun has a later turn, and no record that it holds is due later. */
+    public Turn highest() {
+        Turn highest = reached.toStore(false).highest().raisedTo(steps.last()).raisedTo(polled.lastTurn());
+        return sent == null ? highest : highest.dueAt(Math.max(highest.dueMillis(), sent.lastHeldMillis()));
+    }
+
+    /** Whether it holds no record up to a turn, and none will have to wait for a slower sender. */
+    public boolean hasPassed(Turn turn) {
+        return sent == null || sent.hasPassed(turn);
+    }
+
     public Optional<Problem> problem(JobTopology topology) {
         return sent == null ? Optional.empty() : sent.problem(topology);
     }
@@ -189,11 +200,11 @@ public final class RangeTurns {
     /**
      * For a mark: the range will send no new cut whose turn is due before this.
      *
-     * @param hasFiredAll whether its mark is as high as its watermark. If not, the progress must wait for that
+     * @param hasFiredAll whether its mark is as high as its watermark. If not, the progress must wait for that, unless a limit is what keeps it lower
      * @return {@link WatermarkRule#NONE} while a timer that was set in the past keeps the mark below the one that the progress belongs to
      */
     public long nextProgress(boolean hasFiredAll, long mark) {
-        if (hasFiredAll) {
+        if (hasFiredAll || source.isLimited()) {
             progressMillis = Math.max(progressMillis, source.progressMillis(mark));
             markOfProgress = mark;
         }

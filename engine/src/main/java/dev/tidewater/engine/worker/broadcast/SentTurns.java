@@ -187,6 +187,17 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
         return firstDueMillis.getAsLong() != Long.MAX_VALUE;
     }
 
+    /** No record that it holds is due later. */
+    long lastHeldMillis() {
+        return holdsRecords() ? lastDueMillis : Long.MIN_VALUE;
+    }
+
+    /** See {@link RangeTurns#hasPassed}. While the tables are quiet, that needs no word from the senders. */
+    boolean hasPassed(Turn turn) {
+        return firstDueMillis.getAsLong() > turn.dueMillis()
+                && (dueLimitMillis() >= turn.dueMillis() || (!holdsRecords() && !turn.seesMoreThan(reached.ofAll())));
+    }
+
     /**
      * Until when a record must wait, if it must.
      *

@@ -12,6 +12,16 @@ sealed interface TurnSource permits InputTurns, SentTurns {
     /** Whether the turns of a batch's records are known, up to and with an offset. If not, it sets about finding them. */
     boolean admits(InputBatch batch, long offset);
 
+    /** Whether a {@link TurnLimit} binds the range. */
+    default boolean isLimited() {
+        return false;
+    }
+
+    /** Whether that allows a call for a record whose turn is known. */
+    default boolean isWithinLimit(InputBatch batch, int index) {
+        return true;
+    }
+
     /** The highest watermark that the range may act on at its position. */
     long watermarkLimit();
 

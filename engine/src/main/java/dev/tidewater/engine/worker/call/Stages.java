@@ -1,5 +1,6 @@
 package dev.tidewater.engine.worker.call;
 
+import dev.tidewater.engine.worker.broadcast.TurnLimit;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -95,7 +96,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         this.joins = new Joins(job, layout, order.clock(), clock);
-        this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, loop::nanos);
+        this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, new TurnLimit(), loop::nanos);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             CallState.Factory states = memory.newCalls();
@@ -105,6 +106,10 @@ public final class Stages {
                     new ArrayDeque<>(),
                     () -> new JobCall<>(job, stage, layout, clock, joins, maxRecordBytes, states, loop::coroutine)));
         }
+    }
+
+    public TurnLimit turnLimit() {
+        return forLookups.limit();
     }
 
     /** One for the caller alone, which can be parked. */
