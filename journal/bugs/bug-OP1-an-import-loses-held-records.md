@@ -8,4 +8,6 @@
 
 A stage that is no longer re-keyed cannot take those records, since they lie before its offsets and are in the form of the topic between stages. The import refused them already, but spoke of state that "cannot be given", which invited people to delete the lines. It now says what they are, and how to get an export without any.
 
-**Test.** `ImportedHeldRecordsTest`.
+The export's counts lacked those records too. From level 4 a savepoint first lets them go on in their turns, unless a partition is far behind ([HL2](bug-HL2-a-savepoint-with-held-records.md)).
+
+**Test.** `ImportedHeldRecordsTest`, and `HeldThroughAChangeTest.aSavepointGivesASlowSenderTimeAndThenHasNoRecordInFlight`.

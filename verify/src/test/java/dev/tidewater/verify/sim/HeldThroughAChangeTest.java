@@ -160,11 +160,12 @@ class HeldThroughAChangeTest {
         Runnable mend = fallBehind("early");
         holdFiveTrips();
 
-        assertThat(save(false).parts()).anyMatch(HeldThroughAChangeTest::holdsRecords);
+        Savepoint saved = save(false);
 
         mend.run();
         job.world.timeline().runFor(30 * SECONDS);
         assertAllIsRight();
+        KnownBug.expectFailure("HL2", "mayHoldRecords=true", () -> assertThat(saved.parts()).noneMatch(HeldThroughAChangeTest::holdsRecords));
     }
 
     @Test

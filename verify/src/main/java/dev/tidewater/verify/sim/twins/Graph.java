@@ -41,6 +41,9 @@ record Graph(Recipe recipe, Extra extra, Partitioner partitioner, int version, D
     private static final BroadcastTable<String, String> TARIFFS =
             new BroadcastTable<>(Script.TARIFFS, Codecs.STRING, Codecs.STRING);
 
+    /** With no detour, the echoes come from behind these steps, where records wait for their turns. So a change moves them to another stage. */
+    private static final List<Step> UNCHANGING_START = List.of(Step.REKEY, Step.PASS);
+
     enum Detour {
         NONE,
         STAGE,
@@ -80,6 +83,7 @@ record Graph(Recipe recipe, Extra extra, Partitioner partitioner, int version, D
         Flow<String, String> uses = pipeline.from(recipe.traffic().hasEventTime() ? input.eventTime(time) : input)
                 .filter(Script::counts);
         Flow<String, String> flow = uses;
+        Flow<String, String> lastUnchanged = uses;
         boolean isRekeyed = false;
         for (int i = 0; i < recipe.steps().size(); i++) {
             Step step = recipe.steps().get(i);
@@ -100,6 +104,9 @@ record Graph(Recipe recipe, Extra extra, Partitioner partitioner, int version, D
                 flow.map(joined -> Choices.report(index, joined)).to(CHOICES);
             }
             isRekeyed = step == Step.REKEY;
+            if (recipe.has(Step.BROADCAST_LOOKUP) && recipe.steps().subList(0, i + 1).equals(UNCHANGING_START)) {
+                lastUnchanged = flow;
+            }
         }
         if (isRekeyed) {
             flow.to(RESULTS, Step::newKeyOf);
@@ -107,7 +114,7 @@ record Graph(Recipe recipe, Extra extra, Partitioner partitioner, int version, D
             flow.to(RESULTS);
         }
         new ExtraGraph(this, pipeline).attachTo(flow);
-        afterDetour(uses, pipeline).to(ECHOES);
+        afterDetour(detour == Detour.NONE ? lastUnchanged : uses, pipeline).to(ECHOES);
         return pipeline.job();
     }
 
