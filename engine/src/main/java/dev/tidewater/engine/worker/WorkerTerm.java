@@ -42,8 +42,8 @@ import dev.tidewater.engine.worker.metrics.LatencyLog;
 import dev.tidewater.engine.worker.migration.MigrationContext;
 import dev.tidewater.engine.worker.migration.MigrationSource;
 import dev.tidewater.engine.worker.migration.RangeState;
+import dev.tidewater.engine.worker.order.EndQuestions;
 import dev.tidewater.engine.worker.order.InputClocks;
-import dev.tidewater.engine.worker.order.StableEnds;
 import dev.tidewater.engine.worker.task.RangeTask;
 import dev.tidewater.engine.worker.task.Skips;
 import dev.tidewater.engine.worker.task.TaskContext;
@@ -211,7 +211,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                         job,
                         layout,
                         termContext.features(),
-                        new StableEnds(ports.loop(), ports.log(), clock, committer::roundNanos),
+                        new EndQuestions(ports.loop(), ports.log(), clock, committer::roundNanos),
                         clock),
                 draft,
                 committer,
@@ -255,6 +255,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
                 .problem(termContext.admission().info().id())
                 .stream()
                 .toList());
+        parts.reporting(stages::problems);
         parts.onTick(this::tickRanges).reporting(backlog::problems);
         parts.onTick(committer.outputs()::tick);
         parts.onTick(inputs::watchEnds);
