@@ -3,6 +3,7 @@
 `./tidewater format` writes this list from the pages' titles.
 
 ## Decisions
+- [A common turn before a cut](decisions/a-common-turn-before-a-cut.md)
 - [A drain that stays](decisions/a-drain-that-stays.md)
 - [A failover in one round trip to the store](decisions/a-failover-in-one-round-trip.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
@@ -290,6 +291,7 @@
 - [C7. A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named](bugs/bug-C7-first-controllers-input.md)
 - [C8. After `accept-store`, the savepoint that a job still read was shown as unused](bugs/bug-C8-lost-claim.md)
 - [C9. A job that was restored on other partitions could not start once its unused savepoint was deleted](bugs/bug-C9-early-deletion.md)
+- [CD6. A new broadcast table has no ticks until the controllers have the new code](bugs/bug-CD6-a-first-broadcast-table-before-the-controllers-have-it.md)
 - [CD8. An unanswered question made timers pass a readable backlog](bugs/bug-CD8-timers-pass-a-readable-backlog.md)
 - [CH1. A change that drops a join lost the events that it held](bugs/bug-CH1-dropped-join.md)
 - [CH2. Held events were decoded with a new codec](bugs/bug-CH2-held-format.md)
@@ -426,7 +428,8 @@
 - [H3. Expired producer state is believed once compaction has been turned off](bugs/bug-H3-state-of-a-topic-that-was-compacted.md)
 - [H4. A broker that is behind lets a job go on with an output's old number of partitions](bugs/bug-H4-lagging-broker-hides-a-growth.md)
 - [H5. An orderly stop leaves results in doubt if the controller is stopped right after the workers](bugs/bug-H5-controller-stopped-right-after-its-workers.md)
-- [HL1. A change of the graph can give a slow partition's backlog later broadcast rows](bugs/bug-HL1-later-rows-after-a-change-of-the-graph.md)
+- [HL1. A change of the graph can give a blocked partition's backlog later broadcast rows](bugs/bug-HL1-later-rows-after-a-change-of-the-graph.md)
+- [HL2. A savepoint can have records that wait for their turns](bugs/bug-HL2-a-savepoint-with-held-records.md)
 - [I1. A worker that came back after many failures could take from a dozen others](bugs/bug-I1-many-sources.md)
 - [I10. On Kafka 3.9 an output's lost tail could go unreported](bugs/bug-I10-lost-output-tail-on-kafka-3-9.md)
 - [I2. One broker's wrong clock stopped a job with a time to live once a worker restarted](bugs/bug-I2-brokers-clock-blocks-a-new-worker.md)
@@ -598,6 +601,7 @@
 - [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
+- [OP5. A rolling upgrade that removed a broadcast table stalled the old workers](bugs/bug-OP5-removing-a-broadcast-table-stalls-old-workers.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)

@@ -51,3 +51,6 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - In 3 of 18 jobs of `bench moves`, the benchmark's relay showed waits of 0.8 s to minutes in every step, whatever the job's were ([the runs](../runs/figures-of-0.3.0.md#hard-moves)). It may lose probes or stop.
 - **A possible wrong answer**, once in [an outside test of b666ecbda](../runs/outside-check-of-0.3.md). Two workers' clocks were 12 s behind, and all nodes were killed, which left a gap of 16 s. 18 of 5,952 events then saw a broadcast row from up to 1.6 s later, although their timestamps were right. Two further tries did not repeat it. `StampRule.timeInGap` is the suspect.
 - In the same test, on an overloaded machine, ten lookups at level 3 saw a row from 0.46 to 0.56 s later where the ticks showed no gap. That was not traced.
+
+## A lookup behind `keyBy`, a function and `joinAsOf`, with allowed lateness
+The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed twin of a recipe with the steps `REKEY, PASS, JOIN_AS_OF, BROADCAST_LOOKUP`, allowed lateness and a busy table. It does so at 755f0dbef too. Ordinary seeds seldom draw that. To see it, have `Trait.firstSteps` give `REKEY, PASS`, and run `simulate --job TWINS --trait LOOKUP_OF_A_BUSY_TABLE` with the seeds 1 and 2. Nobody has found out whether the engine or the checker is wrong.

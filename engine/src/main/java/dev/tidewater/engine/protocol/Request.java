@@ -1,6 +1,5 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Slice;
@@ -9,6 +8,7 @@ import dev.tidewater.engine.storage.cell.CellPosition;
 import dev.tidewater.engine.storage.cell.PageQuery;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
 import dev.tidewater.engine.storage.checkpoint.Span;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.storage.sst.SstFile;

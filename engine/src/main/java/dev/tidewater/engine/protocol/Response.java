@@ -1,10 +1,10 @@
 package dev.tidewater.engine.protocol;
 
-import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.keyspace.StageIds;
 import dev.tidewater.engine.storage.cell.CellPosition;
 import dev.tidewater.engine.storage.cell.PackedKey;
 import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.savepoint.RewritePiece;
 import dev.tidewater.engine.storage.savepoint.SavepointId;
 import dev.tidewater.engine.wire.Case;

@@ -6,6 +6,7 @@ import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.time.Envelope;
 import dev.tidewater.engine.time.RangeWatermark;
+import dev.tidewater.engine.time.TurnMarks;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.commit.BatchBudget;
 import dev.tidewater.engine.worker.task.RangeProcessor;
@@ -51,6 +52,10 @@ final class WatermarkEmitter {
     private final JobIdleness idleness;
     private final List<Feed> feeds = new ArrayList<>();
     private final long repeatNanos;
+    private final Job job;
+
+    /** When some worker last wished for progress. */
+    private long wishedMillis = WatermarkRule.NONE;
 
     /** What a mark tells of its range. */
     private enum Kind {
@@ -59,12 +64,14 @@ final class WatermarkEmitter {
         /** Stands in for the watermark where a stage has no event time, but takes turns. */
         NO_TIME,
 
+        /** Progress for a stage that takes turns in some other worker's code, though not in this one's. */
+        NO_TURNS,
         PROGRESS,
         INPUT_TIME;
 
         /** Whether such marks are sent only on a wish, and then at once. */
         boolean isWishedFor() {
-            return this == PROGRESS || this == INPUT_TIME;
+            return this == PROGRESS || this == INPUT_TIME || this == NO_TURNS;
         }
 
         long of(RangeProcessor range) {
@@ -85,6 +92,7 @@ final class WatermarkEmitter {
         byte[] encode(List<RangeWatermark> marks) {
             return switch (this) {
                 case WATERMARK, NO_TIME -> Envelope.ofMarks(marks);
+                case NO_TURNS -> Envelope.of(new TurnMarks(List.of(), List.of(), marks));
                 case PROGRESS -> Envelope.ofProgress(marks);
                 case INPUT_TIME -> Envelope.ofInputTimes(marks);
             };
@@ -138,6 +146,7 @@ final class WatermarkEmitter {
             Collection<RangeTask> ranges,
             SavepointHandler cuts,
             JobIdleness idleness) {
+        this.job = job;
         this.idleness = idleness;
         this.cuts = cuts;
         this.taskContext = taskContext;
@@ -172,6 +181,31 @@ final class WatermarkEmitter {
                         layout.inputs().get(i),
                         true,
                         nanos()));
+            }
+        }
+    }
+
+    /**
+     * In a rolling upgrade that adds or removes a broadcast table, the log says that a stage takes turns although this code has no lookup
+     * behind it. Other workers then wait for these ranges too. Those give no turns, so they have come as far as anybody asks.
+     */
+    void onProgressWanted(long clockMillis) {
+        wishedMillis = Math.max(wishedMillis, clockMillis);
+        List<JobTopology.Input> inputs = taskContext.inputs().layout().inputs();
+        for (int i = 0; i < inputs.size(); i++) {
+            JobTopology.Input input = inputs.get(i);
+            if (input.state().takesTurns() && !taskContext.stages().joins().leadsToLookups(i)) {
+                if (feeds.stream()
+                        .noneMatch(feed ->
+                                feed.kind == Kind.NO_TURNS && feed.input.stage().equals(input.stage()))) {
+                    feeds.add(new Feed(
+                            Kind.NO_TURNS,
+                            taskContext.stages().sendersTo(job.stages().get(i)),
+                            input,
+                            true,
+                            nanos()));
+                }
+                taskContext.wake().run();
             }
         }
     }
@@ -284,7 +318,7 @@ final class WatermarkEmitter {
     private List<RangeWatermark> marksFor(Feed feed) {
         List<RangeWatermark> marks = new ArrayList<>();
         for (RangeProcessor range : sendersOf(feed)) {
-            long through = feed.kind.of(range);
+            long through = feed.kind == Kind.NO_TURNS ? wishedMillis : feed.kind.of(range);
             if (through != WatermarkRule.NONE) {
                 marks.add(new RangeWatermark(range.range(), through));
             }

@@ -341,7 +341,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             when nonce == termContext.admission().nonce() ->
                 termContext.localFiles().detachSavepoint();
             case Message.Quit(long nonce) when nonce == termContext.admission().nonce() -> quit(() -> {});
-            case Message.ProgressWanted wish when wish.instance().equals(instance()) -> progressRounds.onWanted(wish);
+            case Message.ProgressWanted wish
+            when wish.instance().equals(instance()) -> {
+                progressRounds.onWanted(wish);
+                marks.onProgressWanted(wish.clockMillis());
+            }
             case Message.Published word
             when word.instance().equals(instance()) ->
                 word.pending().forEach(taskContext.committer().outputs().inherited()::onPublished);

@@ -1,24 +1,5 @@
 package dev.tidewater.verify.sim;
 
-import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Records;
-import dev.tidewater.engine.port.Partition;
-import dev.tidewater.engine.port.Ports;
-import java.util.function.Consumer;
-import dev.tidewater.api.flow.Either;
-import dev.tidewater.verify.sim.ports.SimLoop;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.io.IOException;
-import dev.tidewater.verify.sim.cluster.Machine;
-import dev.tidewater.engine.port.Network;
-import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
-import dev.tidewater.engine.storage.checkpoint.Checkpoint;
-import dev.tidewater.engine.storage.savepoint.Catalog;
-import dev.tidewater.engine.storage.savepoint.Savepoint;
-import dev.tidewater.engine.protocol.problem.UpgradeProblem;
-import dev.tidewater.engine.protocol.Request;
-import dev.tidewater.engine.protocol.Message;
-import dev.tidewater.api.flow.KeyedFlow;
 import static dev.tidewater.verify.sim.StagedChange.BILLS;
 import static dev.tidewater.verify.sim.world.Timeline.MILLIS;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
@@ -27,18 +8,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.BroadcastTable;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
-import dev.tidewater.api.Partitioner;
 import dev.tidewater.api.flow.Aggregate;
+import dev.tidewater.api.flow.Either;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.controller.starts.InputStarts;
-import dev.tidewater.engine.port.OutputRecords.Entry;
+import dev.tidewater.engine.port.Network;
+import dev.tidewater.engine.port.Partition;
+import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Records;
+import dev.tidewater.engine.port.Result;
+import dev.tidewater.engine.protocol.Message;
+import dev.tidewater.engine.protocol.Request;
+import dev.tidewater.engine.protocol.problem.UpgradeProblem;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
+import dev.tidewater.engine.storage.checkpoint.Checkpoint;
+import dev.tidewater.engine.storage.savepoint.Catalog;
+import dev.tidewater.engine.storage.savepoint.Savepoint;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.ports.SimLoop;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two inputs meet under one key before a broadcast lookup, so records wait there for their turns. A change of the graph moves the audit of
@@ -165,7 +163,10 @@ class HeldThroughAChangeTest {
         mend.run();
         job.world.timeline().runFor(30 * SECONDS);
         assertAllIsRight();
-        KnownBug.expectFailure("HL2", "mayHoldRecords=true", () -> assertThat(saved.parts()).noneMatch(HeldThroughAChangeTest::holdsRecords));
+        KnownBug.expectFailure(
+                "HL2",
+                "mayHoldRecords=true",
+                () -> assertThat(saved.parts()).noneMatch(HeldThroughAChangeTest::holdsRecords));
     }
 
     @Test
@@ -212,7 +213,8 @@ class HeldThroughAChangeTest {
     @SuppressWarnings("unchecked")
     private Ports withSlowInput(Ports ports) {
         return LogTap.through(ports, (_, method, arguments) -> {
-            if (method.getName().equals("readOn") && ((Partition) arguments[0]).topic().equals(SLOW)) {
+            if (method.getName().equals("readOn")
+                    && ((Partition) arguments[0]).topic().equals(SLOW)) {
                 Consumer<Result<Records>> then = (Consumer<Result<Records>>) arguments[4];
                 arguments[4] = (Consumer<Result<Records>>) answer -> unlessBehind(ports, () -> then.accept(answer));
             }
@@ -233,7 +235,8 @@ class HeldThroughAChangeTest {
         start(4, graph(false, false));
         losesStops = true;
         offer(graph(true, true));
-        assertThat(job.world.timeline().runUntil(() -> hasLostAStop, 120 * SECONDS)).isTrue();
+        assertThat(job.world.timeline().runUntil(() -> hasLostAStop, 120 * SECONDS))
+                .isTrue();
         first.run();
         Runnable mend = fallBehind("early");
         raiseRate();
@@ -248,7 +251,8 @@ class HeldThroughAChangeTest {
         Message.Call last = calls.getLast();
         Request resume = new Request.Resume(((Request.ReachTurn) last.request()).attempt());
         Network network = job.cluster.bind(new SimLoop(job.world, "stranger"));
-        byte[] call = Message.FORMAT.encode(new Message.Call(1, network.address(), last.instance(), resume, last.sender()));
+        byte[] call =
+                Message.FORMAT.encode(new Message.Call(1, network.address(), last.instance(), resume, last.sender()));
         for (Machine worker : job.cluster.workers()) {
             // The dice decide on which of these two ports it listens.
             List.of(0, worker.lives()).forEach(port -> network.send(worker.address(port), Network.Lane.URGENT, call));
@@ -259,7 +263,9 @@ class HeldThroughAChangeTest {
         if (message instanceof Message.Call call && call.request() instanceof Request.ReachTurn) {
             calls.add(call);
         }
-        boolean isLost = losesStops && message instanceof Message.Assignment assignment && assignment.stop().isPresent();
+        boolean isLost = losesStops
+                && message instanceof Message.Assignment assignment
+                && assignment.stop().isPresent();
         hasLostAStop |= isLost;
         return !isLost;
     }
@@ -267,7 +273,11 @@ class HeldThroughAChangeTest {
     private Savepoint save(boolean stops) throws IOException {
         job.operator.client().save("", stops, _ -> {});
         job.world.timeline().runFor(30 * SECONDS);
-        return new Catalog(job.cluster.store().connect("operator")).list().getFirst().manifest().orElseThrow();
+        return new Catalog(job.cluster.store().connect("operator"))
+                .list()
+                .getFirst()
+                .manifest()
+                .orElseThrow();
     }
 
     private static boolean holdsRecords(Checkpoint part) {
@@ -314,10 +324,15 @@ class HeldThroughAChangeTest {
         Pipeline pipeline = new Pipeline();
         Flow<String, String> slow = tripsIn(SLOW, pipeline, isNew);
         Flow<String, String> fast = tripsIn(FAST, pipeline, isNew);
-        Flow<String, String> arrived = together(slow).connect(together(fast)).process("priced", (_, trip, _, out) -> out.accept(switch (trip) {
-    case Either.Left<String, String>(String text) -> text;
-    case Either.Right<String, String>(String text) -> text;
-}));
+        Flow<String, String> arrived = together(slow)
+                .connect(together(fast))
+                .process(
+                        "priced",
+                        (_, trip, _, out) -> out.accept(
+                                switch (trip) {
+                                    case Either.Left<String, String>(String text) -> text;
+                                    case Either.Right<String, String>(String text) -> text;
+                                }));
         arrived.join(RATES, _ -> "rate", (trip, row) -> "fare " + trip + " " + row.orElse("none"))
                 .to(BILLS);
         for (Flow<String, String> audited : auditsFirst ? List.of(slow, fast) : List.of(arrived)) {

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.graph;
 
-import dev.tidewater.engine.controller.savepoints.CommonTurn;
 import dev.tidewater.engine.controller.log.ControlEvent;
 import dev.tidewater.engine.controller.log.ControlState;
 import dev.tidewater.engine.controller.log.LeaderContext;
@@ -8,6 +7,7 @@ import dev.tidewater.engine.controller.log.LoggedGraph;
 import dev.tidewater.engine.controller.log.SchemaHistory;
 import dev.tidewater.engine.controller.membership.GraphLobby;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
+import dev.tidewater.engine.controller.savepoints.CommonTurn;
 import dev.tidewater.engine.controller.savepoints.Cut;
 import dev.tidewater.engine.keyspace.PreloadOffsets;
 import dev.tidewater.engine.port.Result;
@@ -280,7 +280,8 @@ public final class GraphDrainer {
         Consumer<Result<List<Checkpoint>>> onCut = result -> ifStillAt(drain, () -> {
             switch (result) {
                 case Result.Failed<List<Checkpoint>> failed -> callOff(explain(failed, plan));
-                case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) when exceedCommonTurn(parts) ->
+                case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts)
+                when exceedCommonTurn(parts) ->
                     callOff("a range went on to a later version of a broadcast table while the others were stopping");
                 case Result.Ok<List<Checkpoint>>(List<Checkpoint> parts) -> {
                     closed.put(next.stage(), partsOf(next.stage(), parts));
@@ -292,7 +293,9 @@ public final class GraphDrainer {
     }
 
     private boolean exceedCommonTurn(List<Checkpoint> parts) {
-        return commonTurn.filter(turn -> parts.stream().anyMatch(turn::isExceededBy)).isPresent();
+        return commonTurn
+                .filter(turn -> parts.stream().anyMatch(turn::isExceededBy))
+                .isPresent();
     }
 
     private void complete(DrainPlan plan, LoggedGraph.Drain last, SortedMap<Integer, List<Checkpoint>> closed) {

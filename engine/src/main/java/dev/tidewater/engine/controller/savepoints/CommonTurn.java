@@ -9,9 +9,9 @@ import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.port.AllOf;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.RangeStatus;
 import dev.tidewater.engine.protocol.Request;
@@ -74,7 +74,9 @@ public final class CommonTurn {
      * @param then is given the reason for a failure
      */
     public void reach(Consumer<Optional<String>> then) {
-        if (stages.isEmpty() || !state.layout().has(Feature.COMMON_TURN) || statuses().anyMatch(CommonTurn::needsAnOperator)) {
+        if (stages.isEmpty()
+                || !state.layout().has(Feature.COMMON_TURN)
+                || statuses().anyMatch(CommonTurn::needsAnOperator)) {
             then.accept(Optional.empty());
             return;
         }
@@ -83,13 +85,15 @@ public final class CommonTurn {
             then.accept(Optional.of(why));
         };
         findAndPass(fail, () -> {
-            limited = numbersOf(stage -> !stage.isInternal() && leadsTo(stage, this::takesTurns) && !feedsAJoinsTable(stage));
+            limited = numbersOf(
+                    stage -> !stage.isInternal() && leadsTo(stage, this::takesTurns) && !feedsAJoinsTable(stage));
             findAndPass(fail, () -> then.accept(Optional.empty()));
         });
     }
 
     public void release() {
-        limitedWorkers.forEach(worker -> context.ask(worker, new Request.Resume(attempt), Response.Ready.class, _ -> {}));
+        limitedWorkers.forEach(
+                worker -> context.ask(worker, new Request.Resume(attempt), Response.Ready.class, _ -> {}));
         limitedWorkers.clear();
     }
 
@@ -188,7 +192,8 @@ public final class CommonTurn {
         return context.job().stages().stream()
                 .flatMap(stage -> Optional.ofNullable(stage.tableLookup()).stream())
                 .filter(lookup -> !lookup.sides().sharesKeyOrder())
-                .anyMatch(lookup -> leadsTo(source, stage -> lookup.sides().table().contains(stage.name())));
+                .anyMatch(lookup ->
+                        leadsTo(source, stage -> lookup.sides().table().contains(stage.name())));
     }
 
     private boolean leadsTo(Stage<?, ?> stage, Predicate<Stage<?, ?>> isGoal) {

@@ -253,7 +253,8 @@ public final class SavepointTaker {
                 turn.release();
                 return;
             }
-            failure.ifPresent(why -> LOG.info("Savepoint {} may have records that wait for their turns, since {}", id, why));
+            failure.ifPresent(
+                    why -> LOG.info("Savepoint {} may have records that wait for their turns, since {}", id, why));
             commonTurn = Optional.of(turn);
             cut.run();
         });

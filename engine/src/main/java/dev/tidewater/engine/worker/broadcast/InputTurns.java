@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.broadcast;
 
-import java.util.function.LongSupplier;
 import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.storage.checkpoint.TableCut;
 import dev.tidewater.engine.storage.checkpoint.Turn;
@@ -14,6 +13,7 @@ import dev.tidewater.engine.worker.join.SteppedTime;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The turns of a range that reads one of the job's inputs, which it finds for each of its sources. After two growths, several of those can read one partition. */
@@ -31,7 +31,12 @@ final class InputTurns implements TurnSource, Arrivals {
     private final SteppedTime progress = new SteppedTime();
 
     InputTurns(
-            List<InputQueue> queues, ConfirmedEnds ends, WindowCuts cuts, TurnSteps steps, BooleanSupplier areGiven, LongSupplier lastDueMillis) {
+            List<InputQueue> queues,
+            ConfirmedEnds ends,
+            WindowCuts cuts,
+            TurnSteps steps,
+            BooleanSupplier areGiven,
+            LongSupplier lastDueMillis) {
         this.lastDueMillis = lastDueMillis;
         this.cuts = cuts;
         this.steps = steps;
@@ -63,7 +68,8 @@ final class InputTurns implements TurnSource, Arrivals {
 
     @Override
     public boolean isWithinLimit(InputBatch batch, int index) {
-        return !isLimited() || turnOf(batch.partition(), batch.records(), index).dueMillis() <= lastDueMillis.getAsLong();
+        return !isLimited()
+                || turnOf(batch.partition(), batch.records(), index).dueMillis() <= lastDueMillis.getAsLong();
     }
 
     @Override

@@ -38,7 +38,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeLookups {
     /** What the ranges of one term share. */
-    public record Shared(BroadcastCopies copies, Joins joins, InputOrder order, JobClock clock, TurnLimit limit, LongSupplier nanos) {
+    public record Shared(
+            BroadcastCopies copies,
+            Joins joins,
+            InputOrder order,
+            JobClock clock,
+            TurnLimit limit,
+            LongSupplier nanos) {
         /** Whether the job's feature level allows for that. */
         boolean givesTurns() {
             return joins.has(Feature.LOOKUP_CUTS);
@@ -104,7 +110,8 @@ public final class RangeLookups {
                 reached,
                 new PolledTurns(shared, cuts, reached),
                 steps -> progress instanceof ConfirmedEnds ends
-                        ? new InputTurns(sources, ends, cuts, steps, shared::givesTurns, () -> shared.limit.of(stageNumber))
+                        ? new InputTurns(
+                                sources, ends, cuts, steps, shared::givesTurns, () -> shared.limit.of(stageNumber))
                         : new SentTurns(
                                 shared,
                                 stageNumber,

@@ -1,6 +1,5 @@
 package dev.tidewater.engine.worker.call;
 
-import dev.tidewater.engine.worker.broadcast.TurnLimit;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
@@ -30,6 +29,7 @@ import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
+import dev.tidewater.engine.worker.broadcast.TurnLimit;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;

@@ -104,7 +104,8 @@ record Graph(Recipe recipe, Extra extra, Partitioner partitioner, int version, D
                 flow.map(joined -> Choices.report(index, joined)).to(CHOICES);
             }
             isRekeyed = step == Step.REKEY;
-            if (recipe.has(Step.BROADCAST_LOOKUP) && recipe.steps().subList(0, i + 1).equals(UNCHANGING_START)) {
+            if (recipe.has(Step.BROADCAST_LOOKUP)
+                    && recipe.steps().subList(0, i + 1).equals(UNCHANGING_START)) {
                 lastUnchanged = flow;
             }
         }
