@@ -53,4 +53,4 @@ Nearly every part that such testers looked at had bugs that the project's own ch
 - In the same test, on an overloaded machine, ten lookups at level 3 saw a row from 0.46 to 0.56 s later where the ticks showed no gap. That was not traced.
 
 ## A lookup behind `keyBy`, a function and `joinAsOf`, with allowed lateness
-The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed twin of a recipe with the steps `REKEY, PASS, JOIN_AS_OF, BROADCAST_LOOKUP`, allowed lateness and a busy table. It does so at 755f0dbef too. Ordinary seeds seldom draw that. To see it, have `Trait.firstSteps` give `REKEY, PASS`, and run `simulate --job TWINS --trait LOOKUP_OF_A_BUSY_TABLE` with the seeds 1 and 2. Nobody has found out whether the engine or the checker is wrong.
+The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed twin of a recipe with the steps `REKEY, PASS, JOIN_AS_OF, BROADCAST_LOOKUP`, allowed lateness and a busy table. It does so at 755f0dbef too. Ordinary seeds seldom draw that. To see it, have `Trait.firstSteps` give `REKEY, PASS`, and run `simulate --job TWINS --trait LOOKUP_OF_A_BUSY_TABLE` with the seeds 1 and 2. It failed in 3 of 30 such seeds. The checker expects a late record to wait for the watermark that it met in its own partition, and the lookup saw an earlier table than that. Nobody has found out which of the two is wrong.

@@ -1,5 +1,6 @@
 // Two ranges send to one key of a stage that looks at a broadcast table, while the job's graph is changed. A cut is the number of changes
 // that a record sees, and is also when its turn is due. The leader brings both senders to one turn, stops them, and flushes the receiver.
+// Each of a sender's records has a later cut than the one before.
 // The limit on the senders is not logged, so a new owner has none. Below level 4, or behind a blocked sender, the leader only flushes.
 
 mtype = {
@@ -143,8 +144,8 @@ init {
     byte r, chosen;
     atomic {
         for (r : 0 .. ALL - 1) {
-            select(chosen : 1 .. LAST_CUT);
-            cut[r] = (r % RECORDS > 0 -> greater(chosen, cut[r - 1]) : chosen)
+            select(chosen : 0 .. 1);
+            cut[r] = (r % RECORDS > 0 -> lesser(cut[r - 1] + 1 + chosen, LAST_CUT) : 1 + chosen)
         }
         r = 0;
         chosen = 0;

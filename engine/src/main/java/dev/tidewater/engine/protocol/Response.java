@@ -105,7 +105,7 @@ public sealed interface Response {
             @Field(1) List<Checkpoint> checkpoints,
             @Field(value = 100, optional = true) boolean holdsRecords) implements Response {}
 
-    /** @param highest none of the ranges has given a call a later turn, or holds a record that has one */
+    /** @param highest none of the ranges has given a call a later turn */
     @Case(1300)
     record TurnReached(@Field(1) Turn highest) implements Response {}
 

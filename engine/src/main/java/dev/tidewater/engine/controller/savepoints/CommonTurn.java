@@ -103,7 +103,7 @@ public final class CommonTurn {
                 && part.broadcastPast()
                         .flatMap(BroadcastPast::turns)
                         .map(turns -> turns.reached().highest())
-                        .filter(given -> given.dueMillis() > turn.dueMillis() && given.seesMoreThan(turn))
+                        .filter(given -> given.seesMoreThan(turn))
                         .isPresent();
     }
 

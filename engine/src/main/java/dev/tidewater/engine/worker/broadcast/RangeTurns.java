@@ -174,10 +174,9 @@ public final class RangeTurns {
         return sent == null ? millis -> millis : sent.newDelay()::delay;
     }
 
-    /** No call that it has made or begun has a later turn, and no record that it holds is due later. */
+    /** No call that it has made or begun has a later turn. */
     public Turn highest() {
-        Turn highest = reached.toStore(false).highest().raisedTo(steps.last()).raisedTo(polled.lastTurn());
-        return sent == null ? highest : highest.dueAt(Math.max(highest.dueMillis(), sent.lastHeldMillis()));
+        return reached.toStore(false).highest().raisedTo(steps.last()).raisedTo(polled.lastTurn());
     }
 
     /** Whether it holds no record up to a turn, and none will have to wait for a slower sender. */

@@ -187,11 +187,6 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
         return firstDueMillis.getAsLong() != Long.MAX_VALUE;
     }
 
-    /** No record that it holds is due later. */
-    long lastHeldMillis() {
-        return holdsRecords() ? lastDueMillis : Long.MIN_VALUE;
-    }
-
     /** See {@link RangeTurns#hasPassed}. While the tables are quiet, that needs no word from the senders. */
     boolean hasPassed(Turn turn) {
         return firstDueMillis.getAsLong() > turn.dueMillis()
