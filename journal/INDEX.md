@@ -348,8 +348,12 @@
 - [CT3. Deleting a savepoint deleted the notes of its `copy-unread`](bugs/bug-CT3-deletion-takes-the-note-of-a-copy.md)
 - [CT3b. A topic that is joined with itself keeps no order between spellings](bugs/bug-CT3b-a-topic-joined-with-itself-keeps-no-order.md)
 - [CT4. A damaged copy of the control log, or a lost note of a stop, was never mended](bugs/bug-CT4-damaged-copy-and-lost-stop.md)
+- [CT4a. A rescale split the keys of a serde](bugs/bug-CT4a-a-rescale-splits-a-serdes-keys.md)
+- [CT4b. A serde that does not sort gives equal keys two states](bugs/bug-CT4b-a-serdes-map-in-two-orders.md)
 - [CT5. The limit on waiting moves also refused `drain`](bugs/bug-CT5-queue-of-moves-refuses-a-drain.md)
+- [CT5a. Two spellings of a key in one partition changed places](bugs/bug-CT5a-spellings-in-one-partition-change-places.md)
 - [CT6. One offline partition of the journal kept a worker from joining](bugs/bug-CT6-offline-journal-keeps-workers-out.md)
+- [CT6a. A re-keyed stage made dead letters of records over 2.1 MB](bugs/bug-CT6a-large-records-become-dead-letters.md)
 - [CT7. `certs` made its directory with mode 0755](bugs/bug-CT7-certs-directory-is-open.md)
 - [CT7b. A read of a re-keyed stage names another topic's offset](bugs/bug-CT7b-a-read-names-another-topics-offset.md)
 - [CT8. In a re-keyed stage, one blocked record prevents savepoints](bugs/bug-CT8-a-blocked-record-prevents-savepoints.md)
@@ -530,6 +534,7 @@
 - [KB2. One open transaction made timers pass saved events](bugs/bug-KB2-timers-and-an-open-transaction.md)
 - [KB2a. After Kafka had lost a tail, timers passed what it took next](bugs/bug-KB2a-timers-and-a-lost-tail.md)
 - [KB3. A worker whose clock is 0.7 s fast spoils a join's restart](bugs/bug-KB3-a-fast-worker-spoils-a-joins-restart.md)
+- [KB4. A subject's first schema that was linked late was misread, and kept](bugs/bug-KB4-a-late-schema-is-misread.md)
 - [KB5. Timers of very long keys with a shared prefix exhaust a restarted worker's heap](bugs/bug-KB5-timers-with-a-long-shared-prefix-exhaust-the-heap.md)
 - [KB6. An outage of Kafka of over three minutes stops a `join`](bugs/bug-KB6-a-long-outage-of-kafka-stops-a-join.md)
 - [KB7. One late record in a sparse backlog stops its partition](bugs/bug-KB7-a-straggler-stops-a-sparse-backlog.md)
@@ -919,6 +924,7 @@
 - [W252. Records with no Kafka timestamp went to a window of 1969](bugs/bug-W252-records-of-1969.md)
 - [WD1. Writing a large broadcast table again blocks a job that keeps up](bugs/bug-WD1-reloading-a-broadcast-table-blocks-the-job.md)
 - [WD2. A wide job falls ever further behind if its broadcast table changes often](bugs/bug-WD2-a-wide-job-falls-behind-a-busy-table.md)
+- [WD3. After a full restart, a sound record became a dead letter](bugs/bug-WD3-timing-decides-a-records-size.md)
 - [WR1. A restart of a wide job with a `keyBy` waited for minutes](bugs/bug-WR1-a-wide-restart-runs-out-of-room.md)
 - [WV1. With a broadcast table, timers that asked early repeated their requests](bugs/bug-WV1-early-requests-and-broadcast-tables.md)
 - [WV2. A correction overtook its closing result if its window was chained to a `reduce`](bugs/bug-WV2-correction-from-a-chained-window.md)
