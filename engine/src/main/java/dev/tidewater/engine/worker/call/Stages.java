@@ -29,6 +29,7 @@ import dev.tidewater.engine.time.UsedTimes;
 import dev.tidewater.engine.time.WatermarkRule;
 import dev.tidewater.engine.worker.broadcast.BroadcastCopies;
 import dev.tidewater.engine.worker.broadcast.RangeLookups;
+import dev.tidewater.engine.worker.broadcast.TurnLimit;
 import dev.tidewater.engine.worker.input.InputQueue;
 import dev.tidewater.engine.worker.join.InputProgress;
 import dev.tidewater.engine.worker.join.Joins;
@@ -97,7 +98,7 @@ public final class Stages {
                     + ", which are not those of the running job. Run the same job on every node");
         }
         this.joins = new Joins(job, layout, order.clock(), clock);
-        this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, loop::nanos);
+        this.forLookups = new RangeLookups.Shared(broadcasts, joins, order, clock, new TurnLimit(), loop::nanos);
         for (Stage<?, ?> stage : job.stages()) {
             undeclared.add(new UndeclaredStates(stage, code, trust));
             UnreadKeyFields unread = new UnreadKeyFields(stage, trust);
@@ -111,6 +112,10 @@ public final class Stages {
                     () -> new JobCall<>(
                             job, stage, layout, clock, joins, maxRecordBytes, unread, states, loop::coroutine)));
         }
+    }
+
+    public TurnLimit turnLimit() {
+        return forLookups.limit();
     }
 
     /** One for the caller alone, which can be parked. */
