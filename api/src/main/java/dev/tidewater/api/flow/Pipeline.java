@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Pipeline {
     private final List<StagePlan<?, ?>> stages = new ArrayList<>();
     private final Set<Name> names = new HashSet<>();
+    private final List<Runnable> optionalWaits = new ArrayList<>();
 
     /**
      * The records of a topic. To use them twice, attach two operators to the one flow.
@@ -82,6 +83,8 @@ public final class Pipeline {
      * @throws IllegalArgumentException if an operator goes by event time and a topic before it does not provide for that
      */
     public Job job() {
+        optionalWaits.forEach(Runnable::run);
+        optionalWaits.clear();
         stages.forEach(stage -> stage.settleTableAmong(stages));
         return new Job(stages.stream()
                         .sorted(Comparator.<StagePlan<?, ?>>comparingInt(StagePlan::depth)
@@ -95,6 +98,11 @@ public final class Pipeline {
         StagePlan<K, V> stage = new StagePlan<>(builder, senders);
         stages.add(stage);
         return stage;
+    }
+
+    /** Of two sources that would wait for each other, the first to ask does. So a wait that only saves work asks last. */
+    void addOptionalWait(Runnable wait) {
+        optionalWaits.add(wait);
     }
 
     Name claim(String text) {

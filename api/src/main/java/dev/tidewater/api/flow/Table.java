@@ -203,9 +203,9 @@ public final class Table<K, V> {
             JoinedRow.Joiner<V, W, R> joiner,
             Codec<R> codec) {
         // Otherwise each old version of the other table's rows would reach all the rows that refer to it.
-        allChanges.startAfter(other.routeTo(name));
-        return joined(
-                ForeignKeyJoin.attach(name, routeTo(name), other.routeTo(name), foreignKey, joiner), other, codec);
+        Route<F, Optional<W>> rights = other.routeTo(name);
+        rights.pipeline().addOptionalWait(() -> allChanges.startAfter(rights));
+        return joined(ForeignKeyJoin.attach(name, routeTo(name), rights, foreignKey, joiner), other, codec);
     }
 
     private <R> Table<K, R> joined(Flow<K, Optional<R>> rows, Table<?, ?> other, Codec<R> codec) {

@@ -71,7 +71,10 @@ final class UnmatchedRecords<V, R> {
         if (result != null && timer.tag().startsWith(tagStart)) {
             Position place = placeOf(timer);
             V value = context.state(records).get(place);
-            if (value != null) {
+            if (value != null && timerOf(place).atMillis() > timer.atMillis()) {
+                // An upgrade has lengthened the interval.
+                context.timers().set(timerOf(place));
+            } else if (value != null) {
                 context.state(records).remove(place);
                 next.accept(key, result.apply(value), context);
             }

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.flow.Flow;
+import dev.tidewater.api.flow.Pipeline;
 import dev.tidewater.testkit.Disruption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +98,32 @@ class OuterIntervalJoinsTest {
         List<String> results = rig.results();
         assertThat(results).hasSize(1_200).doesNotHaveDuplicates();
         assertThat(results).filteredOn(result -> result.startsWith("matched")).allMatch(it -> it.endsWith("+r 110"));
+    }
+
+    @Test
+    void aRecordThatWaitsWhenAnUpgradeLengthensTheIntervalWaitsForTheNewOne() {
+        AtomicLong intervalMillis = new AtomicLong(100);
+        Rig rig = new Rig(Disruption.CRASH, leftJoinWithin(intervalMillis));
+        rig.send("left", "paid", "order", 1_000).send("left", "unpaid", "order", 1_000);
+
+        intervalMillis.set(400);
+        rig.send("right", "other", "has the job upgraded", 1_000);
+        assertThat(rig.watermark(1_200).results()).isEmpty();
+        rig.send("right", "paid", "payment", 1_300).watermark(2_000);
+
+        assertThat(rig.results()).containsExactly("paid order+payment", "unpaid order+");
+    }
+
+    private static Consumer<Pipeline> leftJoinWithin(AtomicLong millis) {
+        return pipeline -> pipeline.from(topic("left"))
+                .byKey()
+                .leftIntervalJoin(
+                        "j",
+                        pipeline.from(topic("right")).byKey(),
+                        ofMillis(0),
+                        ofMillis(millis.get()),
+                        (left, right) -> left + "+" + right.orElse(""))
+                .to(OUT);
     }
 
     private static Rig outerJoin(Disruption disruption, long lower, long upper) {
