@@ -220,6 +220,34 @@ class EndedJobsTest {
         assertThat(job.take(ROWS)).containsExactly(Map.entry("a", 12_000L));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableThatIsMadeOfAFlowGetsAllItsRowsIfItIsRankedOrJoinedWithATable(boolean isRanked) {
+        JobHarness job = withRowsAroundTheEnd(pipeline -> {
+            Table<String, Long> rows = pipeline.from(stamped("in", false)).byKey().asTable();
+            Table<String, Long> uses = pipeline.table(stamped("uses", false));
+            if (isRanked) {
+                rows.topN("top", 1, _ -> "a", Codecs.STRING, row -> row)
+                        .map(best -> best.getFirst().getValue())
+                        .to(ROWS);
+            } else {
+                uses.join("j", rows, (_, row) -> row, Codecs.LONG).to(ROWS);
+            }
+        });
+
+        assertThat(job.take(ROWS)).last().isEqualTo(Map.entry("a", 12_000L));
+    }
+
+    @Test
+    void aTableThatIsMadeOfAFlowEndsAtTheTimeIfTheChangesOfItsJoinAreRead() {
+        JobHarness job = withRowsAroundTheEnd(pipeline -> showChanges(pipeline.from(stamped("in", false))
+                .byKey()
+                .asTable()
+                .leftJoin("j", pipeline.table(stamped("uses", false)), (row, _) -> row, Codecs.LONG)));
+
+        assertThat(job.take(OUT)).extracting(Map.Entry::getValue).last().isEqualTo("1000");
+    }
+
     @Test
     void tombstonesWithoutATimeAreRefusedInAJoinedTableToo() {
         assertThatThrownBy(() -> withChangesAroundTheEnd(pipeline -> {
@@ -238,14 +266,24 @@ class EndedJobsTest {
                 .to(OUT);
     }
 
-    /** The job ends at 10 s. */
-    private static JobHarness withChangesAroundTheEnd(Consumer<Pipeline> describe) {
+    private static JobHarness untilTenSeconds(Consumer<Pipeline> describe, Consumer<JobHarness> sends) {
         Supplier<Job> jobs = () -> {
             Pipeline pipeline = new Pipeline();
             describe.accept(pipeline);
             return pipeline.job();
         };
-        return JobHarness.runUntil(jobs, 10_000, before -> {
+        return JobHarness.runUntil(jobs, 10_000, sends);
+    }
+
+    private static JobHarness withRowsAroundTheEnd(Consumer<Pipeline> describe) {
+        return untilTenSeconds(describe, before -> {
+            before.input("in", Codecs.STRING, Codecs.LONG).send("a", 1_000L, 1_000).send("a", 12_000L, 12_000);
+            before.input("uses", Codecs.STRING, Codecs.LONG).send("a", 5_000L, 5_000);
+        });
+    }
+
+    private static JobHarness withChangesAroundTheEnd(Consumer<Pipeline> describe) {
+        return untilTenSeconds(describe, before -> {
             Input<String, Long> rows = before.input("in", Codecs.STRING, Codecs.LONG);
             rows.send("a", 1_000L, 1_000).send("a", 2_000L, 2_000);
             before.input("uses", Codecs.STRING, Codecs.LONG).send("a", 5_000L, 5_000);

@@ -83,12 +83,13 @@ class OldSavepointsTest {
                 .getResource("/savepoints/" + release + "-later-operators")
                 .toURI());
         Supplier<Job> jobs = () -> new LaterOperators().job(Parameters.none());
+        // No release had these states.
+        JobSchema schema = JobSchema.of(jobs.get(), List.of("by-key.has-result", "by-item.has-result"));
         JobHarness job = new JobHarness(
                 jobs,
                 Disruption.NONE,
                 PARTITIONS,
-                (store, log) ->
-                        layOut(directory, jobs.get(), store, log, List.of()).map(Origin::allowingRepeats));
+                (store, log) -> layOut(directory, schema, store, log).map(Origin::allowingRepeats));
 
         assertGoesOnAsSaved(job, directory);
         Map<String, String> rows = new HashMap<>();
@@ -155,6 +156,10 @@ class OldSavepointsTest {
 
     private static Optional<Origin> layOut(
             Path directory, Job job, MemoryStore store, MemoryLog log, List<String> vouchedFor) {
+        return layOut(directory, JobSchema.of(job, List.of()).withSameFields(vouchedFor), store, log);
+    }
+
+    private static Optional<Origin> layOut(Path directory, JobSchema schema, MemoryStore store, MemoryLog log) {
         for (Map.Entry<String, String> event : EveryKindOfState.events(0, SAVED_EVENTS)) {
             byte[] key = Codecs.STRING.encode(event.getKey());
             int partition = Keys.partition(Partitioner.MURMUR2, key, 0, key.length, PARTITIONS);
@@ -170,7 +175,7 @@ class OldSavepointsTest {
             }
             SavepointId id = new Catalog(store).list().getFirst().id();
             return Optional.of(
-                    new Origin(id, JobSchema.of(job, List.of()).withSameFields(vouchedFor), false, Assertions::fail)
+                    new Origin(id, schema, false, Assertions::fail)
                             .onTheSameInput());
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -67,12 +67,12 @@ final class ForeignKeyJoin<K, F, V, T, R>
                         name,
                         null,
                         (named, next) ->
-                                new ForeignKeyJoin<>(named, lefts, rights, new JoinedRow<>(named, joiner, next)));
+                                new ForeignKeyJoin<>(named, lefts, rights, new JoinedRow<>(joiner, next)));
     }
 
     @Override
     public List<StateSpec> states() {
-        return List.of(row, copies, result.state());
+        return List.of(row, copies);
     }
 
     @Override

@@ -1,27 +1,17 @@
 package dev.tidewater.api.flow;
 
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
-import dev.tidewater.api.StateSpec;
-import dev.tidewater.api.ValueSpec;
 import dev.tidewater.api.ValueState;
 import java.util.Optional;
 
-/** A key's row in the join of two tables. It is deleted only if it was there, and a key without a row leaves no state. */
-final class JoinedRow<K, A, B, R> {
+/**
+ * A key's row in the join of two tables. Each change that leaves the key without a row deletes it, even if this join never gave one. Its output
+ * may have the row from a join that it replaces, or from a job that had come further than its savepoint.
+ */
+record JoinedRow<K, A, B, R>(Joiner<A, B, R> joiner, Sink<K, Optional<R>> next) {
     /** Gives the row for what the two sides have, or nothing. */
     interface Joiner<A, B, R> {
         Optional<R> join(Optional<A> left, Optional<B> right);
-    }
-
-    private final ValueSpec<Boolean> exists;
-    private final Joiner<A, B, R> joiner;
-    private final Sink<K, Optional<R>> next;
-
-    JoinedRow(Name name, Joiner<A, B, R> joiner, Sink<K, Optional<R>> next) {
-        this.exists = new ValueSpec<>(name.state("has-result"), Codecs.BOOLEAN);
-        this.joiner = joiner;
-        this.next = next;
     }
 
     /** Gives a value a row of a table, or deletes it. */
@@ -29,18 +19,7 @@ final class JoinedRow<K, A, B, R> {
         row.ifPresentOrElse(state::set, state::clear);
     }
 
-    StateSpec state() {
-        return exists;
-    }
-
     void update(K key, Optional<A> left, Optional<B> right, Context context) {
-        Optional<R> row = joiner.join(left, right);
-        boolean existed = context.state(exists).get() != null;
-        if (row.isPresent() != existed) {
-            store(context.state(exists), row.map(present -> true));
-        }
-        if (row.isPresent() || existed) {
-            next.accept(key, row, context);
-        }
+        next.accept(key, joiner.join(left, right), context);
     }
 }

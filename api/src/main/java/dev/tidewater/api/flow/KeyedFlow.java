@@ -186,7 +186,7 @@ public final class KeyedFlow<K, V> {
                 new KeyedFlow<>(changes, inTimeOrder),
                 new KeyedFlow<>(changes.withLate(), inTimeOrder),
                 timing,
-                history -> route.feeds().forEach(feed -> feed.stage().needWholeBacklog()));
+                history -> route.feeds().forEach(feed -> feed.stage().needOfItsRecords(history)));
     }
 
     /**

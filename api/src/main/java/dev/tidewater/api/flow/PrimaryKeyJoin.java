@@ -27,12 +27,12 @@ final class PrimaryKeyJoin<K, A, B, R> implements Operator<K, Either<Optional<A>
                         name,
                         null,
                         (named, next) ->
-                                new PrimaryKeyJoin<>(named, lefts, rights, new JoinedRow<>(named, joiner, next)));
+                                new PrimaryKeyJoin<>(named, lefts, rights, new JoinedRow<>(joiner, next)));
     }
 
     @Override
     public List<StateSpec> states() {
-        return List.of(left, right, result.state());
+        return List.of(left, right);
     }
 
     @Override

@@ -53,6 +53,8 @@ final class StagePlan<K, V> {
     private boolean isTable;
     private boolean makesTable;
     private boolean leadsToTable;
+    private boolean givesChanges;
+    private boolean keepsTables;
 
     /** Its operators of a lesser {@linkplain Chain depth} lead to one that takes late records in turn. */
     private int turnsDepth;
@@ -103,9 +105,10 @@ final class StagePlan<K, V> {
 
     /** Only once the job is whole is it known whether the source of a table has any other use. */
     void settleTableAmong(List<StagePlan<?, ?>> stages) {
-        boolean isStream = !operators.isEmpty()
+        boolean isStream = givesChanges
+                || !operators.isEmpty()
                 || settings().outputs().stream().anyMatch(output -> !output.isInternal())
-                || stages.stream().anyMatch(reader -> reader.senders.contains(this) && !reader.onlyRows.contains(this));
+                || stages.stream().anyMatch(reader -> reader.takesEventsFrom(this));
         if (leadsToTable && isStream && senders.isEmpty() && !isTable) {
             if (settings().readsTable()) {
                 builder.showingChanges();
@@ -116,6 +119,10 @@ final class StagePlan<K, V> {
         if (makesTable) {
             builder.readingTable();
         }
+    }
+
+    private boolean takesEventsFrom(StagePlan<?, ?> other) {
+        return senders.contains(other) && !onlyRows.contains(other) && !keepsTables;
     }
 
     /**
@@ -136,6 +143,7 @@ final class StagePlan<K, V> {
 
     /** Says that the operator for which this stage was made keeps the tables of all its senders. */
     void keepTables() {
+        keepsTables = true;
         builder.keepingTablesIn(operators.get(0).operator().states().get(0).name());
     }
 
@@ -144,6 +152,12 @@ final class StagePlan<K, V> {
         if (history == Table.History.CHANGES) {
             builder.showingChanges();
         }
+    }
+
+    /** The same for a table that is made of this stage's records. */
+    void needOfItsRecords(Table.History history) {
+        givesChanges |= history == Table.History.CHANGES;
+        needWholeBacklog();
     }
 
     void needWholeBacklog() {

@@ -41,7 +41,12 @@ public record Until(
     public static boolean loadsRows(Job job, Stage<?, ?> stage) {
         return stage.readsTable()
                 && !stage.isStreamAndTable()
-                && (stage.readsVersions() || stage.needsOnlyLatestRows() || job.isAwaited(stage));
+                && (stage.readsVersions() || stage.needsOnlyLatestRows() || job.isAwaited(stage) || isKept(job, stage));
+    }
+
+    private static boolean isKept(Job job, Stage<?, ?> table) {
+        return job.stages().stream()
+                .anyMatch(reader -> reader.tableState().isPresent() && job.sendersTo(reader).contains(table));
     }
 
     public Map<String, List<Long>> endsByTopic() {

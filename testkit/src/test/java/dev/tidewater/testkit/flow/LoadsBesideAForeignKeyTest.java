@@ -7,18 +7,19 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.Table;
-import dev.tidewater.testkit.Disruption;
+import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.testkit.JobHarness;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Orders need their customers loaded first, and the customers refer to a table that is made of the orders. */
 class LoadsBesideAForeignKeyTest {
-    private static final long NOW = 1_600_000_000_000L;
-
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aBackfillGetsItsRowsWhicheverJoinIsDeclaredFirst(boolean isForeignKeyFirst) {
-        Rig rig = new Rig(Disruption.NONE, pipeline -> {
+        Consumer<Pipeline> joins = pipeline -> {
             Flow<String, String> orders = pipeline.from(Job.reading("orders", Codecs.STRING, Codecs.STRING));
             Table<String, String> customers = pipeline.table(Job.reading("customers", Codecs.STRING, Codecs.STRING));
             Table<String, String> sold = orders.keyBy(product -> product, Codecs.STRING, Codecs.STRING)
@@ -31,11 +32,13 @@ class LoadsBesideAForeignKeyTest {
                     .to(Rig.OUT);
             (isForeignKeyFirst ? byForeignKey : plain).run();
             (isForeignKeyFirst ? plain : byForeignKey).run();
+        };
+
+        JobHarness job = JobHarness.runUntil(() -> Rig.job(joins), 10_000, before -> {
+            before.input("orders", Codecs.STRING, Codecs.STRING).send("ann", "tea", 1_000);
+            before.input("customers", Codecs.STRING, Codecs.STRING).send("ann", "coffee", 30_000);
         });
 
-        rig.harness.atOnce(
-                () -> rig.send("orders", "ann", "tea", NOW).send("customers", "ann", "coffee", NOW + 30_000));
-
-        assertThat(rig.results()).containsExactly("ann coffee");
+        assertThat(job.take(Rig.OUT)).containsExactly(Map.entry("ann", "coffee"));
     }
 }

@@ -104,10 +104,10 @@ class OuterIntervalJoinsTest {
     void aRecordThatWaitsWhenAnUpgradeLengthensTheIntervalWaitsForTheNewOne() {
         AtomicLong intervalMillis = new AtomicLong(100);
         Rig rig = new Rig(Disruption.CRASH, leftJoinWithin(intervalMillis));
-        rig.send("left", "paid", "order", 1_000).send("left", "unpaid", "order", 1_000);
+        rig.send("left", "paid", "order", 1_000).send("left", "unpaid", "order", 1_000).watermark(1_010);
 
         intervalMillis.set(400);
-        rig.send("right", "other", "has the job upgraded", 1_000);
+        rig.send("right", "other", "has the job upgraded", 1_050);
         assertThat(rig.watermark(1_200).results()).isEmpty();
         rig.send("right", "paid", "payment", 1_300).watermark(2_000);
 

@@ -32,11 +32,11 @@ class TableJoinsTest {
 
     @ParameterizedTest
     @CsvSource({
-        "MOVE, inner, 'k ab, k cb, k null'",
-        "CRASH, left, 'k a-, k ab, k cb, k c-, k null'",
-        "NONE, outer, 'k a-, k ab, k cb, k c-, k null, k -d, k null'"
+        "MOVE, inner, 'k null, k null, k ab, k cb, k null, k null, k null, k null'",
+        "CRASH, left, 'k null, k a-, k ab, k cb, k c-, k null, k null, k null'",
+        "NONE, outer, 'k null, k a-, k ab, k cb, k c-, k null, k -d, k null'"
     })
-    void aChangeOfEitherSideChangesTheRowAndOnlyARowThatExistsIsDeleted(
+    void eachChangeOfEitherSideGivesTheRowOrDeletesIt(
             Disruption disruption, String kind, String wanted) {
         Rig rig = new Rig(disruption, pipeline -> {
             Table<String, String> left = table(pipeline, "left");
@@ -59,7 +59,7 @@ class TableJoinsTest {
                 .send("right", "k", null, 0);
 
         assertThat(changes(rig)).containsExactly(wanted.split(", "));
-        assertThat(List.of("j.left-row", "j.right-row", "j.has-result"))
+        assertThat(List.of("j.left-row", "j.right-row"))
                 .noneMatch(state -> rig.hasValue("j", "k", state));
     }
 
@@ -82,13 +82,24 @@ class TableJoinsTest {
                 .send("left", "k", null, 0);
 
         assertThat(changes(rig))
-                .containsExactly("k a1A", "k a2A", "k b3B", "k null", "k a4unseen", "k null", "k a5unseen", "k null");
+                .containsExactly("k null", "k a1A", "k a2A", "k b3B", "k null", "k a4unseen", "k null", "k a5unseen", "k null");
         assertThat(rig.hasValue("j-references", "k", "j-references.target")
-                        || rig.hasValue("j", "k", "j.referring-row")
-                        || rig.hasValue("j", "k", "j.has-result"))
+                        || rig.hasValue("j", "k", "j.referring-row"))
                 .isFalse();
         assertThat(rig.cells("j", "k", "j.right-rows") + rig.cells("j-referrers", "a", "j-referrers.keys"))
                 .isZero();
+    }
+
+    @Test
+    void aNewJoinDeletesTheRowsThatAnEarlierOneMayHaveLeftInItsOutput() {
+        Rig rig = new Rig(
+                Disruption.NONE,
+                pipeline -> byLetter(table(pipeline, "left"), table(pipeline, "right"))
+                        .to(ROWS));
+
+        rig.send("left", "deleted", null, 0).send("left", "without-partner", "a1", 0);
+
+        assertThat(changes(rig)).containsExactly("deleted null", "without-partner null");
     }
 
     @ParameterizedTest
@@ -138,6 +149,7 @@ class TableJoinsTest {
                                 Codecs.STRING)
                         .to(ROWS));
         rig.harness.atOnce(() -> IntStream.range(0, 1_500).forEach(i -> rig.send("left", "k" + i, "a", 0)));
+        assertThat(changes(rig)).hasSize(1_500).allMatch(row -> row.endsWith(" null"));
 
         rig.send("right", "a", "x".repeat(10_000), 0);
 
@@ -159,7 +171,9 @@ class TableJoinsTest {
                     staff.send("a", "", 0);
                 });
 
-        assertThat(job.take(ROWS).stream().map(Map.Entry::getKey).distinct()).hasSize(3_000);
+        Map<String, String> rows = new HashMap<>();
+        job.takeRecords(ROWS).forEach(change -> rows.compute(change.key(), (_, _) -> change.value()));
+        assertThat(rows).hasSize(3_000);
     }
 
     @Test
@@ -176,7 +190,7 @@ class TableJoinsTest {
                 .send("left", "b", "c", 0)
                 .send("left", "b", null, 0);
 
-        assertThat(changes(rig)).containsExactly("a bc!", "a null");
+        assertThat(changes(rig)).containsExactly("a null", "a null", "a bc!", "b null", "b null", "a null");
     }
 
     @Test
@@ -196,7 +210,7 @@ class TableJoinsTest {
         assertThat(job.take("rows", Codecs.STRING, Codecs.STRING))
                 .extracting(Map.Entry::getValue)
                 .containsExactly(
-                        "Old[plan=Id[site=1, unit=2]] costs 5", "New[plan=Id[site=1, unit=2], seats=0] costs 7");
+                        null, "Old[plan=Id[site=1, unit=2]] costs 5", "New[plan=Id[site=1, unit=2], seats=0] costs 7");
     }
 
     @Test

@@ -1,6 +1,6 @@
-# TJ1. A join by foreign key took away a plain join's load of its table
+# TJ1b. A join by foreign key took away a plain join's load of its table
 
-**Fixed.** Found in an outside test of 6e393418f. No release has it.
+**Fixed.** Found in an outside test of 6e393418f, as TJ1. No release has it.
 
 **How it showed.** Orders were joined with customers, and the customers by foreign key with a table that was made of the orders. If the code declared the second join first, 500 of 500 orders of a backfill got no customer. The job was healthy.
 
