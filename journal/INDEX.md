@@ -743,7 +743,11 @@
 - [TG7. A job's own function for late events saw a row that a map had changed](bugs/bug-TG7-own-late-function-saw-a-changed-row.md)
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)
 - [TJ1. Another field's getter let a null in JSON state come back as a default](bugs/bug-TJ1-another-getter-excused-a-null.md)
+- [TJ1b. A join by foreign key took away a plain join's load of its table](bugs/bug-TJ1b-a-foreign-key-takes-away-a-load.md)
 - [TJ2. A getter's default still blocked its range if the class had no setter](bugs/bug-TJ2-default-in-a-class-with-no-setter.md)
+- [TJ2b. `--until` dropped the rows of an `asTable()` table that was ranked or joined with a table](bugs/bug-TJ2b-an-end-cuts-a-table-made-of-a-flow.md)
+- [TJ3. A join of tables left deleted rows in its output after a restore or a renaming](bugs/bug-TJ3-deleted-rows-stay-in-the-output.md)
+- [TJ4. After an upgrade had lengthened an outer interval join, a record was both alone and paired](bugs/bug-TJ4-unpaid-and-then-paid.md)
 - [TK1. An outage and a compacted table gave wrong joins](bugs/bug-TK1-compacted-table.md)
 - [TK10. An upgrade of an Avro schema could change stored values](bugs/bug-TK10-avro-resolutions.md)
 - [TK11. A job that was blocked on its first record skipped what retention deleted](bugs/bug-TK11-blocked-on-the-first-record.md)
@@ -788,6 +792,7 @@
 - [TO8. After `--same-fields`, `up` refused to replace a dead process](bugs/bug-TO8-up-after-vouching.md)
 - [TO9. A journal that was lost after an orderly stop cost all state](bugs/bug-TO9-journal-lost-after-an-orderly-stop.md)
 - [TP1. `--start TOPIC=resume` took the source's watermark back](bugs/bug-TP1-resume-takes-the-watermark-back.md)
+- [TP1b. A job with `--until` lost the rows of a compacted table](bugs/bug-TP1b-an-end-hides-what-replaced-a-row.md)
 - [TP2. A `joinAsOf` that became a `join` of the same name stopped the windows behind it](bugs/bug-TP2-timers-left-in-a-join.md)
 - [TP3. A join could not be dropped under load if its stream also fed another join's table](bugs/bug-TP3-join-beside-a-self-join.md)
 - [TR1. `replace-journal` waited for ever for a savepoint that needed the lost journal](bugs/bug-TR1-savepoint-holds-up-replace-journal.md)

@@ -61,8 +61,9 @@ public final class JobHarness {
     private long latestStampMillis;
     private int mendCount;
 
-    JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions, Cluster.Past past) {
+    JobHarness(Supplier<Job> jobs, Disruption disruption, int partitions, Cluster.Past past, String... abandoned) {
         this(past, jobs, disruption, partitions);
+        Arrays.stream(abandoned).forEach(cluster::abandonState);
         cluster.start();
     }
 

@@ -224,7 +224,8 @@ class EndedJobsTest {
     @ValueSource(booleans = {false, true})
     void aTableThatIsMadeOfAFlowGetsAllItsRowsIfItIsRankedOrJoinedWithATable(boolean isRanked) {
         JobHarness job = withRowsAroundTheEnd(pipeline -> {
-            Table<String, Long> rows = pipeline.from(stamped("in", false)).byKey().asTable();
+            Table<String, Long> rows =
+                    pipeline.from(stamped("in", false)).byKey().asTable();
             Table<String, Long> uses = pipeline.table(stamped("uses", false));
             if (isRanked) {
                 rows.topN("top", 1, _ -> "a", Codecs.STRING, row -> row)
@@ -277,7 +278,9 @@ class EndedJobsTest {
 
     private static JobHarness withRowsAroundTheEnd(Consumer<Pipeline> describe) {
         return untilTenSeconds(describe, before -> {
-            before.input("in", Codecs.STRING, Codecs.LONG).send("a", 1_000L, 1_000).send("a", 12_000L, 12_000);
+            before.input("in", Codecs.STRING, Codecs.LONG)
+                    .send("a", 1_000L, 1_000)
+                    .send("a", 12_000L, 12_000);
             before.input("uses", Codecs.STRING, Codecs.LONG).send("a", 5_000L, 5_000);
         });
     }

@@ -84,12 +84,14 @@ class OldSavepointsTest {
                 .toURI());
         Supplier<Job> jobs = () -> new LaterOperators().job(Parameters.none());
         // No release had these states.
-        JobSchema schema = JobSchema.of(jobs.get(), List.of("by-key.has-result", "by-item.has-result"));
+        String[] abandoned = {"by-key.has-result", "by-item.has-result"};
+        JobSchema schema = JobSchema.of(jobs.get(), List.of(abandoned));
         JobHarness job = new JobHarness(
                 jobs,
                 Disruption.NONE,
                 PARTITIONS,
-                (store, log) -> layOut(directory, schema, store, log).map(Origin::allowingRepeats));
+                (store, log) -> layOut(directory, schema, store, log).map(Origin::allowingRepeats),
+                abandoned);
 
         assertGoesOnAsSaved(job, directory);
         Map<String, String> rows = new HashMap<>();
@@ -174,9 +176,7 @@ class OldSavepointsTest {
                 store.upload(name, disk, bytes.length);
             }
             SavepointId id = new Catalog(store).list().getFirst().id();
-            return Optional.of(
-                    new Origin(id, schema, false, Assertions::fail)
-                            .onTheSameInput());
+            return Optional.of(new Origin(id, schema, false, Assertions::fail).onTheSameInput());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -103,6 +103,10 @@ final class ClusterRequests {
         describeSetting(topic, TopicConfig.DELETE_RETENTION_MS_CONFIG, ClusterRequests::numberIn, then);
     }
 
+    void findCompactionLag(String topic, Consumer<Result<Long>> then) {
+        describeSetting(topic, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG, ClusterRequests::numberIn, then);
+    }
+
     void findMinInSync(String topic, Consumer<Result<Long>> then) {
         describeSetting(topic, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, ClusterRequests::numberIn, then);
     }

@@ -322,6 +322,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void findCompactionLag(String topic, Consumer<Result<Long>> then) {
+        io.submit(() -> cluster.findCompactionLag(topic, io.onLoop(then)));
+    }
+
+    @Override
     public void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
         io.submit(() -> cluster.findTombstoneRetention(topic, io.onLoop(then)));
     }

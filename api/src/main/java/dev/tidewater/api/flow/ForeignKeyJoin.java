@@ -66,8 +66,7 @@ final class ForeignKeyJoin<K, F, V, T, R>
                 .attach(
                         name,
                         null,
-                        (named, next) ->
-                                new ForeignKeyJoin<>(named, lefts, rights, new JoinedRow<>(joiner, next)));
+                        (named, next) -> new ForeignKeyJoin<>(named, lefts, rights, new JoinedRow<>(joiner, next)));
     }
 
     @Override

@@ -26,8 +26,7 @@ final class PrimaryKeyJoin<K, A, B, R> implements Operator<K, Either<Optional<A>
                 .attach(
                         name,
                         null,
-                        (named, next) ->
-                                new PrimaryKeyJoin<>(named, lefts, rights, new JoinedRow<>(joiner, next)));
+                        (named, next) -> new PrimaryKeyJoin<>(named, lefts, rights, new JoinedRow<>(joiner, next)));
     }
 
     @Override

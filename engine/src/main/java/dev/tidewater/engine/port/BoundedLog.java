@@ -3,6 +3,7 @@ package dev.tidewater.engine.port;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 
@@ -13,16 +14,25 @@ import java.util.function.LongUnaryOperator;
 public final class BoundedLog extends ForwardingLog {
     private static final Duration EMPTY_READ = Duration.ofMillis(1);
 
+    /**
+     * @param offsets the first of each partition that is not to be seen
+     * @param compactionLagMillis only for a topic whose reader relies on compaction. See {@link HiddenReplacements}
+     */
+    public record End(List<Long> offsets, Optional<Long> compactionLagMillis) {}
+
+    private static final End NONE = new End(List.of(), Optional.empty());
+
+    private final Log unbounded;
     private final Loop loop;
-    private Map<String, List<Long>> ends = Map.of();
+    private Map<String, End> ends = Map.of();
 
     public BoundedLog(Log outer, Loop loop) {
         super(outer);
+        this.unbounded = outer;
         this.loop = loop;
     }
 
-    /** @param byTopic the first offset of each partition that is not to be seen */
-    public BoundedLog endingAt(Map<String, List<Long>> byTopic) {
+    public BoundedLog endingAt(Map<String, End> byTopic) {
         ends = byTopic;
         return this;
     }
@@ -36,7 +46,20 @@ public final class BoundedLog extends ForwardingLog {
     public void readOn(
             Partition partition, long offset, int leaderEpoch, int maxBytes, Consumer<Result<Records>> then) {
         readBeforeEnd(
-                partition, offset, answer -> super.readOn(partition, offset, leaderEpoch, maxBytes, answer), then);
+                partition,
+                offset,
+                answer ->
+                        super.readOn(partition, offset, leaderEpoch, maxBytes, guardingRows(partition, offset, answer)),
+                then);
+    }
+
+    private Consumer<Result<Records>> guardingRows(Partition partition, long offset, Consumer<Result<Records>> then) {
+        Optional<Long> lagMillis = ends.getOrDefault(partition.topic(), NONE).compactionLagMillis();
+        if (lagMillis.isEmpty()) {
+            return then;
+        }
+        return read -> new HiddenReplacements(unbounded, loop, partition, endOf(partition), lagMillis.get())
+                .stopAtGap(offset, read, then);
     }
 
     /** Kafka is not asked at the end, since it would send what follows again in every round. */
@@ -131,12 +154,12 @@ public final class BoundedLog extends ForwardingLog {
     }
 
     private long endOf(Partition partition) {
-        List<Long> offsets = ends.getOrDefault(partition.topic(), List.of());
+        List<Long> offsets = ends.getOrDefault(partition.topic(), NONE).offsets();
         return partition.index() < offsets.size() ? offsets.get(partition.index()) : Long.MAX_VALUE;
     }
 
     private int partitionsOf(String topic) {
-        List<Long> offsets = ends.get(topic);
-        return offsets == null ? Integer.MAX_VALUE : offsets.size();
+        End end = ends.get(topic);
+        return end == null ? Integer.MAX_VALUE : end.offsets().size();
     }
 }

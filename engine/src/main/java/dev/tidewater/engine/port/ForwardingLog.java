@@ -151,6 +151,11 @@ abstract class ForwardingLog implements Log {
     }
 
     @Override
+    public void findCompactionLag(String topic, Consumer<Result<Long>> then) {
+        outer.findCompactionLag(topic, passing(then));
+    }
+
+    @Override
     public void findTombstoneRetention(String topic, Consumer<Result<Long>> then) {
         outer.findTombstoneRetention(topic, passing(then));
     }

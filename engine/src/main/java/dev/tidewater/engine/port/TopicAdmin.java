@@ -37,6 +37,9 @@ public interface TopicAdmin {
     /** For how long compaction leaves a topic's tombstones. A log that is never compacted keeps them for ever. */
     void findTombstoneRetention(String topic, Consumer<Result<Long>> then);
 
+    /** How old a record's timestamp must be for compaction to take account of it. */
+    void findCompactionLag(String topic, Consumer<Result<Long>> then);
+
     /** How old a stamp may be for a topic to take its batch. A log that holds no batch back may answer 0. */
     void findStampLimit(String topic, Consumer<Result<Long>> then);
 

@@ -9,6 +9,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.SharedLogs;
 import dev.tidewater.engine.keyspace.Source;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.port.BoundedLog;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.ProducerTags;
 import dev.tidewater.engine.port.TopicId;
@@ -298,8 +299,7 @@ public record JobTopology(
                 until.map(Until::ended));
     }
 
-    /** For a {@link dev.tidewater.engine.port.BoundedLog}. */
-    public Map<String, List<Long>> endsByTopic() {
+    public Map<String, BoundedLog.End> endsByTopic() {
         return until.map(Until::endsByTopic).orElse(Map.of());
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.engine.protocol;
 import dev.tidewater.api.EventTime;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Stage;
+import dev.tidewater.engine.port.BoundedLog;
 import dev.tidewater.engine.wire.Field;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,14 @@ public record Until(
     public static final String CANNOT_GO_ON =
             "it was started with --until, so its windows close early and no job can go on from its state";
 
-    /** @param offsets for each partition that the topic had then, the first that the job does not read */
-    public record TopicEnd(@Field(1) String topic, @Field(2) List<Long> offsets) {}
+    /**
+     * @param offsets for each partition that the topic had then, the first that the job does not read
+     * @param compactionLagMillis of a table's topic then, or 0 if it already had records behind those offsets
+     */
+    public record TopicEnd(
+            @Field(1) String topic,
+            @Field(2) List<Long> offsets,
+            @Field(1380) Optional<Long> compactionLagMillis) {}
 
     /**
      * Whether a stage only loads the rows of a table, which no time limits. An early event may need a row that was written late, and compaction
@@ -46,15 +53,20 @@ public record Until(
 
     private static boolean isKept(Job job, Stage<?, ?> table) {
         return job.stages().stream()
-                .anyMatch(reader -> reader.tableState().isPresent() && job.sendersTo(reader).contains(table));
+                .anyMatch(reader ->
+                        reader.tableState().isPresent() && job.sendersTo(reader).contains(table));
     }
 
-    public Map<String, List<Long>> endsByTopic() {
-        return ends.stream().collect(Collectors.toMap(TopicEnd::topic, TopicEnd::offsets));
+    public Map<String, BoundedLog.End> endsByTopic() {
+        return ends.stream()
+                .collect(Collectors.toMap(
+                        TopicEnd::topic, end -> new BoundedLog.End(end.offsets(), end.compactionLagMillis())));
     }
 
     public List<Long> endsOf(String topic) {
-        return endsByTopic().getOrDefault(topic, List.of());
+        return Optional.ofNullable(endsByTopic().get(topic))
+                .map(BoundedLog.End::offsets)
+                .orElse(List.of());
     }
 
     public Optional<Long> lastWatermark() {

@@ -104,7 +104,9 @@ class OuterIntervalJoinsTest {
     void aRecordThatWaitsWhenAnUpgradeLengthensTheIntervalWaitsForTheNewOne() {
         AtomicLong intervalMillis = new AtomicLong(100);
         Rig rig = new Rig(Disruption.CRASH, leftJoinWithin(intervalMillis));
-        rig.send("left", "paid", "order", 1_000).send("left", "unpaid", "order", 1_000).watermark(1_010);
+        rig.send("left", "paid", "order", 1_000)
+                .send("left", "unpaid", "order", 1_000)
+                .watermark(1_010);
 
         intervalMillis.set(400);
         rig.send("right", "other", "has the job upgraded", 1_050);

@@ -36,8 +36,7 @@ class TableJoinsTest {
         "CRASH, left, 'k null, k a-, k ab, k cb, k c-, k null, k null, k null'",
         "NONE, outer, 'k null, k a-, k ab, k cb, k c-, k null, k -d, k null'"
     })
-    void eachChangeOfEitherSideGivesTheRowOrDeletesIt(
-            Disruption disruption, String kind, String wanted) {
+    void eachChangeOfEitherSideGivesTheRowOrDeletesIt(Disruption disruption, String kind, String wanted) {
         Rig rig = new Rig(disruption, pipeline -> {
             Table<String, String> left = table(pipeline, "left");
             Table<String, String> right = table(pipeline, "right");
@@ -59,8 +58,7 @@ class TableJoinsTest {
                 .send("right", "k", null, 0);
 
         assertThat(changes(rig)).containsExactly(wanted.split(", "));
-        assertThat(List.of("j.left-row", "j.right-row"))
-                .noneMatch(state -> rig.hasValue("j", "k", state));
+        assertThat(List.of("j.left-row", "j.right-row")).noneMatch(state -> rig.hasValue("j", "k", state));
     }
 
     @ParameterizedTest
@@ -82,7 +80,8 @@ class TableJoinsTest {
                 .send("left", "k", null, 0);
 
         assertThat(changes(rig))
-                .containsExactly("k null", "k a1A", "k a2A", "k b3B", "k null", "k a4unseen", "k null", "k a5unseen", "k null");
+                .containsExactly(
+                        "k null", "k a1A", "k a2A", "k b3B", "k null", "k a4unseen", "k null", "k a5unseen", "k null");
         assertThat(rig.hasValue("j-references", "k", "j-references.target")
                         || rig.hasValue("j", "k", "j.referring-row"))
                 .isFalse();

@@ -5,11 +5,13 @@ import dev.tidewater.api.Stage;
 import dev.tidewater.engine.port.Log;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
+import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.protocol.Until;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -33,13 +35,36 @@ public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order
             return;
         }
         String topic = topics.get(found.size());
-        findIn(topic, offsets -> {
-            found.add(new Until.TopicEnd(topic, offsets));
-            findEach(topics, found, then);
-        });
+        findCompactionLag(
+                topic,
+                lagMillis -> findIn(topic, (offsets, areLatest) -> {
+                    found.add(new Until.TopicEnd(topic, offsets, lagMillis.map(millis -> areLatest ? millis : 0)));
+                    findEach(topics, found, then);
+                }));
     }
 
-    private void findIn(String topic, Consumer<List<Long>> then) {
+    /** It is empty unless a stage relies on each key's latest record. A setting that the job may not read counts as 0. */
+    private void findCompactionLag(String topic, Consumer<Optional<Long>> then) {
+        if (EndOrder.readersOf(job, topic)
+                .noneMatch(stage -> stage.readsTable() || stage.isStreamAndTable() || stage.acceptsCompaction())) {
+            then.accept(Optional.empty());
+            return;
+        }
+        survey.<Long>askEach(
+                1,
+                (_, answer) -> ports.log()
+                        .findCompactionLag(
+                                topic,
+                                result -> answer.accept(
+                                        result instanceof Result.Failed<Long> failed
+                                                        && failed.fault() != Result.Fault.UNAVAILABLE
+                                                ? Result.ok(0L)
+                                                : result)),
+                lags -> then.accept(Optional.of(lags.getFirst())));
+    }
+
+    /** @param then also hears whether the offsets are the topic's own ends */
+    private void findIn(String topic, BiConsumer<List<Long>, Boolean> then) {
         Log log = ports.log();
         survey.<Log.TopicInfo>askEach(1, (_, answer) -> log.describeTopic(topic, answer), infos -> {
             List<Partition> partitions = IntStream.range(0, infos.getFirst().partitions())
@@ -54,14 +79,16 @@ public record EndSurvey(Ports ports, Job job, InputSurvey survey, EndOrder order
     }
 
     /** The job will never hear of a further partition, so none may have had a record before these ends. */
-    private void unlessGrown(List<Partition> partitions, List<Log.Extent> extents, Consumer<List<Long>> then) {
+    private void unlessGrown(
+            List<Partition> partitions, List<Log.Extent> extents, BiConsumer<List<Long>, Boolean> then) {
         String topic = partitions.getFirst().topic();
         Partition next = new Partition(topic, partitions.size());
         survey.<Boolean>askEach(1, (_, answer) -> ports.log().isAnnounced(next, answer), hasGrown -> {
             if (hasGrown.getFirst()) {
                 findIn(topic, then);
             } else {
-                lower(extents.stream().map(Log.Extent::end).toList(), limitsOf(topic), partitions, extents, then);
+                List<Long> latest = extents.stream().map(Log.Extent::end).toList();
+                lower(latest, limitsOf(topic), partitions, extents, ends -> then.accept(ends, ends.equals(latest)));
             }
         });
     }

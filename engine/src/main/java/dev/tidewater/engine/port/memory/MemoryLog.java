@@ -326,6 +326,11 @@ public class MemoryLog implements Log {
         then.accept(Result.ok(Long.MAX_VALUE));
     }
 
+    @Override
+    public void findCompactionLag(String topic, Consumer<Result<Long>> then) {
+        then.accept(Result.ok(Long.MAX_VALUE));
+    }
+
     /** It holds no batch back. */
     @Override
     public void findStampLimit(String topic, Consumer<Result<Long>> then) {

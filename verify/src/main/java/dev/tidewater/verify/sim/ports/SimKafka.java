@@ -41,6 +41,7 @@ public final class SimKafka {
     private long mostStampAgeMillis = SimPartition.PRODUCER_EXPIRY_MILLIS / 2 - BrokerClock.TOLERANCE_MILLIS;
 
     private long tombstoneRetentionMillis = 86_400_000;
+    private long compactionLagMillis;
     private boolean readsFromFollowers;
     private final Map<String, Predicate<Entry>> largeRecords = new HashMap<>();
     private long lastProducerId;
@@ -122,6 +123,15 @@ public final class SimKafka {
     /** Every topic's {@code delete.retention.ms}. */
     public void setTombstoneRetentionMillis(long millis) {
         tombstoneRetentionMillis = millis;
+    }
+
+    /** It only changes what the topics say. A test that sets it must not compact a younger record's key. */
+    public void setCompactionLagMillis(long millis) {
+        compactionLagMillis = millis;
+    }
+
+    long compactionLagMillis() {
+        return compactionLagMillis;
     }
 
     long tombstoneRetentionMillis() {

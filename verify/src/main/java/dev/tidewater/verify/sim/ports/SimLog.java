@@ -341,6 +341,11 @@ public final class SimLog implements Log {
     }
 
     @Override
+    public void findCompactionLag(String topic, Consumer<Result<Long>> then) {
+        call(then, answer -> answer.accept(Result.ok(kafka.compactionLagMillis())));
+    }
+
+    @Override
     public void findStampLimit(String topic, Consumer<Result<Long>> then) {
         List<SimPartition> partitions = kafka.partitions(topic);
         then.accept(
