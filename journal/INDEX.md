@@ -765,6 +765,7 @@
 - [TB7. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB7-a-partition-from-level-two.md)
 - [TB8. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB8-steps-from-the-floor.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
+- [TC1b. Keys that were loaded ahead exhausted the heap](bugs/bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
@@ -797,6 +798,8 @@
 - [TJ2b. `--until` dropped the rows of an `asTable()` table that was ranked or joined with a table](bugs/bug-TJ2b-an-end-cuts-a-table-made-of-a-flow.md)
 - [TJ3. A join of tables left deleted rows in its output after a restore or a renaming](bugs/bug-TJ3-deleted-rows-stay-in-the-output.md)
 - [TJ4. After an upgrade had lengthened an outer interval join, a record was both alone and paired](bugs/bug-TJ4-unpaid-and-then-paid.md)
+- [TJ4a. An upgrade to an outer interval join never reported the records that were waiting](bugs/bug-TJ4a-an-inner-join-becomes-an-outer-one.md)
+- [TJ5. After an import, a join by foreign key was asked about sides that its author cannot swap](bugs/bug-TJ5-a-foreign-key-join-is-asked-about-its-sides.md)
 - [TK1. An outage and a compacted table gave wrong joins](bugs/bug-TK1-compacted-table.md)
 - [TK10. An upgrade of an Avro schema could change stored values](bugs/bug-TK10-avro-resolutions.md)
 - [TK11. A job that was blocked on its first record skipped what retention deleted](bugs/bug-TK11-blocked-on-the-first-record.md)

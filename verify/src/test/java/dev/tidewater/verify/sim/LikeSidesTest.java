@@ -8,6 +8,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.flow.Flow;
 import dev.tidewater.api.flow.KeyedFlow;
 import dev.tidewater.api.flow.Pipeline;
+import dev.tidewater.api.flow.Table;
 import dev.tidewater.engine.controller.starts.InputStarts;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.Range;
@@ -70,15 +71,53 @@ class LikeSidesTest {
                 .isPresent();
     }
 
-    private static Job pairingStages(String left, String right) {
+    @Test
+    void norDoesAJoinByForeignKeyAfterAnImport() {
         Pipeline pipeline = new Pipeline();
-        Function<String, KeyedFlow<String, String>> side = name -> pipeline.from(Job.reading(
-                                "uses", Codecs.STRING, Codecs.STRING)
+        Function<String, Table<String, String>> table =
+                topic -> pipeline.table(Job.reading(topic, Codecs.STRING, Codecs.STRING));
+        table.apply("uses")
+                .join("paired", table.apply("plans"), use -> use, String::concat, Codecs.STRING)
+                .to(StagedChange.BILLS);
+        Code code = Code.of(pipeline.job(), "v1", List.of());
+        Vouching imported = new Vouching(
+                CodecHistory.NONE,
+                List.of(code.schema()),
+                List.of(),
+                List.of(Checkpoint.empty(new Epoch(0), Range.whole(0), 0)),
+                _ -> code.schema().stageNames().indexOf("paired"));
+
+        assertThat(imported.doubtAbout(code)).isEmpty();
+    }
+
+    @Test
+    void aSideThatBecomesAnOuterOneNeedsAWordForTheRecordsThatWait() {
+        Pipeline pipeline = new Pipeline();
+        side(pipeline, "orders")
+                .leftIntervalJoin(
+                        "paired", side(pipeline, "payments"), Duration.ZERO, Duration.ofHours(1), (one, _) -> one)
+                .to(StagedChange.BILLS);
+        Job outer = pipeline.job();
+        Code next = Code.of(outer, "v2", List.of());
+        Job inner = pairingStages("orders", "payments");
+
+        assertThat(doubtAbout(next, inner).orElseThrow()).contains("never reported", "--same-fields paired");
+        assertThat(doubtAbout(next.withSameFields(List.of("paired")), inner)).isEmpty();
+        assertThat(doubtAbout(next, outer)).isEmpty();
+    }
+
+    private static KeyedFlow<String, String> side(Pipeline pipeline, String name) {
+        return pipeline.from(Job.reading("uses", Codecs.STRING, Codecs.STRING)
                         .named(name)
                         .eventTime(EventTime.<String>ofRecords(Duration.ZERO).lateTo("late")))
                 .byKey();
-        side.apply(left)
-                .intervalJoin("paired", side.apply(right), Duration.ZERO, Duration.ofHours(1), (one, two) -> one + two)
+    }
+
+    private static Job pairingStages(String left, String right) {
+        Pipeline pipeline = new Pipeline();
+        side(pipeline, left)
+                .intervalJoin(
+                        "paired", side(pipeline, right), Duration.ZERO, Duration.ofHours(1), (one, two) -> one + two)
                 .to(StagedChange.BILLS);
         return pipeline.job();
     }

@@ -19,6 +19,8 @@ public final class Sides {
 
     static final int RIGHT = 2;
 
+    private static final String REFERRING_ROW = ".referring-row";
+
     private Sides() {}
 
     /**
@@ -49,11 +51,17 @@ public final class Sides {
                 .isPresent();
         return SIDES.matcher(stage.sides())
                 .results()
-                .skip(HeldRecords.rowsOf(stage).isEmpty() ? 0 : 1)
+                .skip(hasFixedSides(stage) ? 1 : 0)
                 .filter(sides -> !keepsItsSenders
                         || !Collections.disjoint(Wiring.namesIn(sides.group(LEFT)), Wiring.namesIn(sides.group(RIGHT))))
                 .anyMatch(sides -> !Collections.disjoint(
                         topicsBehind(sides.group(LEFT), schema), topicsBehind(sides.group(RIGHT), schema)));
+    }
+
+    /** Those of a stream's join with a table, and those of the last stage of a join by foreign key, which its author never sees. */
+    private static boolean hasFixedSides(StageSchema stage) {
+        return !HeldRecords.rowsOf(stage).isEmpty()
+                || stage.states().stream().anyMatch(state -> state.name().equals(stage.name() + REFERRING_ROW));
     }
 
     private static List<String> topicsBehind(String senders, JobSchema schema) {

@@ -51,6 +51,9 @@ public final class Vouching {
         return history.doubtAbout(code, writers)
                 .or(() -> Sides.doubtAbout(code.schema(), lastWriter, this::isKept)
                         .filter(_ -> followsOtherCode))
+                .or(() -> followsOtherCode
+                        ? OuterSides.doubtAbout(code.schema(), writers.getLast(), this::isKept)
+                        : Optional.empty())
                 .or(() -> IntStream.range(0, code.schema().stages().size())
                         .mapToObj(stage -> doubtAboutUndeclared(code, stage))
                         .flatMap(Optional::stream)

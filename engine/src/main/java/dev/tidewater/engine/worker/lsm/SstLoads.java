@@ -11,6 +11,7 @@ import dev.tidewater.engine.storage.sst.SstView;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,14 @@ public final class SstLoads {
     private static final int NEAR_BYTES = 8 << 10;
 
     private static final int MAX_LOADS_PER_BATCH = 64;
+
+    /**
+     * Nothing tells a load's size beforehand. A batch that has read this much hands it to the loop, which can evict it, and only then goes on.
+     */
+    private static final int MAX_BYTES_PER_BATCH = 1 << 20;
+
+    /** @param pages in the order of the loads. They are empty for one that needs the store, and for those that are {@code unread} */
+    private record Answers(List<List<Page>> pages, BitSet unread) {}
 
     private record Load(
             List<SstView> layers,
@@ -88,19 +97,37 @@ public final class SstLoads {
         }
         gathered = new ArrayList<>();
         gatheredReads = 0;
-        ports.tasks().submit(Tasks.Kind.LOCAL_READ, () -> readNearby(loads), results -> {
+        submit(loads);
+    }
+
+    private void submit(List<Load> loads) {
+        ports.tasks().submit(Tasks.Kind.LOCAL_READ, () -> readNearby(loads), result -> {
+            if (!(result instanceof Result.Ok<Answers>(Answers answers))) {
+                loads.forEach(this::readFurtherOff);
+                return;
+            }
+            List<Load> rest = new ArrayList<>();
             for (int i = 0; i < loads.size(); i++) {
-                Load load = loads.get(i);
-                if (results instanceof Result.Ok<List<List<Page>>>(List<List<Page>> pages)
-                        && !pages.get(i).isEmpty()) {
-                    load.then().accept(Result.ok(pages.get(i)));
-                } else if (load.elsewhere() != null) {
-                    load.elsewhere().run();
+                if (answers.unread().get(i)) {
+                    rest.add(loads.get(i));
+                } else if (answers.pages().get(i).isEmpty()) {
+                    readFurtherOff(loads.get(i));
                 } else {
-                    readAnywhere(load);
+                    loads.get(i).then().accept(Result.ok(answers.pages().get(i)));
                 }
             }
+            if (!rest.isEmpty()) {
+                submit(rest);
+            }
         });
+    }
+
+    private void readFurtherOff(Load load) {
+        if (load.elsewhere() != null) {
+            load.elsewhere().run();
+        } else {
+            readAnywhere(load);
+        }
     }
 
     /** A read that fails is made again by itself, so that its failure is its own. */
@@ -116,8 +143,8 @@ public final class SstLoads {
                         });
     }
 
-    /** It reads in the order of the files, since a batch remembers only the last block of each. The answers are in the order of the loads. */
-    private List<List<Page>> readNearby(List<Load> loads) throws IOException {
+    /** It reads in the order of the files, since a batch remembers only the last block of each. */
+    private Answers readNearby(List<Load> loads) throws IOException {
         long[] order = new long[loads.size()];
         Arrays.setAll(order, i -> (long) loads.get(i).hash() << Integer.SIZE | i);
         Arrays.sort(order);
@@ -126,10 +153,21 @@ public final class SstLoads {
         if (loads.size() > 1) {
             loads.forEach(load -> batch.announce(load.layers(), load.query()));
         }
+        BitSet unread = new BitSet();
+        long bytes = 0;
         for (long hashAndIndex : order) {
-            Load load = loads.get((int) hashAndIndex);
-            pages.set((int) hashAndIndex, batch.load(load.layers(), load.query()));
+            int index = (int) hashAndIndex;
+            if (bytes >= MAX_BYTES_PER_BATCH) {
+                unread.set(index);
+                continue;
+            }
+            pages.set(
+                    index,
+                    batch.load(loads.get(index).layers(), loads.get(index).query()));
+            for (Page page : pages.get(index)) {
+                bytes += page.cells().length;
+            }
         }
-        return pages;
+        return new Answers(pages, unread);
     }
 }

@@ -123,8 +123,7 @@ final class KeysAhead {
         long lead = timers.lead() == 0 ? 0 : timers.lead() + more;
         return lead < MAX_TIMERS
                 && !missesOfTimers.queries().isEmpty()
-                && backend.hasRoomForLoad()
-                && share.hasRoomToStart(lead * (CellNames.USUAL_BYTES + missesOfTimers.bytes()));
+                && hasRoomForLoad(lead * (CellNames.USUAL_BYTES + missesOfTimers.bytes()));
     }
 
     /** Loads a cold key's usual pages, of which there must be some, unless they are on their way. */
@@ -165,7 +164,12 @@ final class KeysAhead {
     }
 
     private boolean hasRoom() {
-        return asked.size() < MAX_KEYS && backend.hasRoomForLoad() && share.hasRoomToStart(askedBytes);
+        return asked.size() < MAX_KEYS && hasRoomForLoad(askedBytes);
+    }
+
+    /** Samples show only small keys, but the backend's guess rises with the first large one that comes. */
+    private boolean hasRoomForLoad(long leadBytes) {
+        return backend.hasRoomForLoad() && share.hasRoomToStart(Math.max(leadBytes, backend.expectedBytes()));
     }
 
     private boolean askIfCold(InputBatch batch, int index, long rank) {
