@@ -12,6 +12,8 @@ got a new name to compute it again: rows stayed whose partners were deleted duri
 **Cost.** A join now gives one record for each change, whether or not there is a row. An inner join by key that loads N rows of one table before the other gives N tombstones before its N rows, so its output doubles, and after a
 renaming readers see those rows go and come back. By foreign key the right table loads first, so only left rows without a partner cost one. A left join by key gives one for each right row that has no left one. Each change saves a read of state.
 
+The simulator's checker had forbidden a tombstone for an absent row, and has lost that one rule. Kafka Streams sends such tombstones too.
+
 **A ranking** of a table has no such hole after a restore: the first change that altered the old job's ranking alters the new one's too, unless an earlier one has. But a tombstone names no group. So a renamed ranking cannot
 empty the result of a group whose rows were all deleted before it read them, just as a renamed aggregate cannot. The manual says to give it a new output.
 

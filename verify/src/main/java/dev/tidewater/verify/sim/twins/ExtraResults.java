@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * What a twin's {@link Extra} has written, and what it should have, as the manual describes the operators and with none of their code.
- * A joined table must end right. On the way no row may go back to an older version of either side, or be deleted while it is absent.
+ * A joined table must end right. On the way no row may go back to an older version of either side.
  */
 final class ExtraResults {
     private static final Pattern VERSION = Pattern.compile("\\b([pc])(\\d+)\\b");
@@ -44,9 +44,7 @@ final class ExtraResults {
     void add(String key, Optional<String> value) {
         switch (extra) {
             case TABLE_JOIN, FOREIGN_KEY_JOIN, CROWDED_FOREIGN_KEY_JOIN -> {
-                if (written.remove(key) == null && value.isEmpty()) {
-                    breach = Optional.of(key + " was deleted while it had no row");
-                }
+                written.remove(key);
                 value.ifPresent(row -> noteVersions(key, row));
             }
             case TOP_N_OF_A_TABLE, COMBINED_TOTAL -> written.remove(key);
