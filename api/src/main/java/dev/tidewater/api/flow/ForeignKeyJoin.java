@@ -66,13 +66,12 @@ final class ForeignKeyJoin<K, F, V, T, R>
                 .attach(
                         name,
                         null,
-                        (named, next) ->
-                                new ForeignKeyJoin<>(named, lefts, rights, new JoinedRow<>(named, joiner, next)));
+                        (named, next) -> new ForeignKeyJoin<>(named, lefts, rights, new JoinedRow<>(joiner, next)));
     }
 
     @Override
     public List<StateSpec> states() {
-        return List.of(row, copies, result.state());
+        return List.of(row, copies);
     }
 
     @Override
