@@ -778,6 +778,7 @@
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
 - [TC1b. Keys that were loaded ahead exhausted the heap](bugs/bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
+- [TC2b. A rescale can exhaust a small heap if many large values follow small ones](bugs/bug-TC2b-large-values-from-the-store-exhaust-the-heap.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
 - [TC5. Before the first watermark, state that a processing-time timer wrote expired at once](bugs/bug-TC5-state-expires-before-the-first-watermark.md)

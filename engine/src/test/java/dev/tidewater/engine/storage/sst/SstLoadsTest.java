@@ -2,6 +2,7 @@ package dev.tidewater.engine.storage.sst;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.keyspace.Slice;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
@@ -41,13 +42,29 @@ class SstLoadsTest implements Tasks {
         assertThat(answersPerTask(1_200_000)).hasSize(KEYS).containsOnly(1);
     }
 
-    private List<Integer> answersPerTask(int valueBytes) throws IOException {
+    @Test
+    void fewLargeValuesAreReadFromTheStoreAtOnce() throws IOException {
+        SstView layer = runOf(1_200_000);
+        store.upload("run", disk, layer.run().size());
+        files.forget("run");
+        askForAllKeysOf(layer);
+        tasks.remove().run();
+
+        KnownBug.expectFailure(
+                "TC2b",
+                "reads of the store",
+                () -> assertThat(tasks).as("reads of the store").hasSizeLessThan(KEYS / 2));
+    }
+
+    private SstView runOf(int valueBytes) throws IOException {
         List<byte[]> groups = IntStream.range(0, KEYS)
                 .mapToObj(key -> Cells.group("key-" + key, Cells.filled("slots", 0, 1, new byte[valueBytes])))
                 .toList();
-        SstView layer = SstView.of(
+        return SstView.of(
                 files.fold("run", ColumnFamily.ENTRIES, Slice.ALL, groups).orElseThrow());
-        files.markLocal(layer);
+    }
+
+    private void askForAllKeysOf(SstView layer) {
         SstLoads loads = new SstLoads(new Ports(loop, null, null, this, disk, store, new Random(1)), files);
         IntStream.range(0, KEYS)
                 .forEach(key -> loads.read(
@@ -59,6 +76,12 @@ class SstLoadsTest implements Tasks {
                         },
                         null));
         loop.runFor(1);
+    }
+
+    private List<Integer> answersPerTask(int valueBytes) throws IOException {
+        SstView layer = runOf(valueBytes);
+        files.markLocal(layer);
+        askForAllKeysOf(layer);
 
         List<Integer> counts = new ArrayList<>();
         while (!tasks.isEmpty()) {
