@@ -4,6 +4,8 @@ Testers who had written none of the code suspected these, mostly by reading it. 
 Nearly every part that such testers looked at had bugs that the project's own checks had missed, and so had many of the fixes. Expect more where they did not look.
 
 **Tables and time**
+- **A possible wrong answer.** `simulate --job ENDED_TWINS --seed 27` failed on two builds from about the time of 0b9c8f581. A broadcast lookup behind a reminder, a window and a reduction saw a row that was sent 3.3 s after its event, outside any gap, in a twin with growth, a change of the graph and a restore.
+  It passes since `KeysAhead` was changed for [TC1b](bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md), which can only have shifted its timing. Nobody has traced it, or ruled out the checker.
 - While a checkpoint stops before a record whose turn is unknown, its time for unread input still goes by the range's position. For other ranges' records that are read again, it can be too late by the length of that wait.
 - A kill between a new table's first commit and the restatement of its time may block a sound load.
 
