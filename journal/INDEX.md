@@ -159,6 +159,7 @@
 - [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
 - [A timer in processing time sees no more than its range has reached](decisions/the-turn-of-a-timer-in-processing-time.md)
+- [Keeping the work that came after 47b3386f1](decisions/the-work-after-47b3386f1.md)
 - [Timers in processing time take their place among the events](decisions/timers-after-their-input.md)
 - [Timers that move with their range](decisions/timers.md)
 - [TLS between nodes, and who counts as one](decisions/tls.md)
@@ -783,6 +784,7 @@
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
 - [TC1b. Keys that were loaded ahead exhausted the heap](bugs/bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
+- [TC2b. A rescale can exhaust a small heap if many large values follow small ones](bugs/bug-TC2b-large-values-from-the-store-exhaust-the-heap.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
 - [TC5. Before the first watermark, state that a processing-time timer wrote expired at once](bugs/bug-TC5-state-expires-before-the-first-watermark.md)
