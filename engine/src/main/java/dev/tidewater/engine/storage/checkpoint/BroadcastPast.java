@@ -52,6 +52,9 @@ public record BroadcastPast(
             @Field(2) List<TurnStep> steps,
             @Field(3) boolean mayHoldRecords,
             @Field(4) long aheadMillis) {
+        /** Of a range that was imported with held records, but with nothing else of its past. */
+        public static final Turns ONLY_RECORDS = new Turns(TurnFloors.NONE, List.of(), true, 0);
+
         public Turns withReached(TurnFloors floors) {
             return new Turns(floors, steps, mayHoldRecords, aheadMillis);
         }
@@ -171,7 +174,7 @@ public record BroadcastPast(
 
     /** For a range that is given such records from outside. */
     public BroadcastPast holdingRecords() {
-        Turns before = turns.orElse(new Turns(TurnFloors.NONE, List.of(), false, 0));
+        Turns before = turns.orElse(Turns.ONLY_RECORDS);
         return with(seen, Optional.of(new Turns(before.reached, before.steps, true, before.aheadMillis)));
     }
 

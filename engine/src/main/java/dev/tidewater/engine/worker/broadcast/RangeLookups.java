@@ -120,7 +120,7 @@ public final class RangeLookups {
                                 steps,
                                 reached,
                                 new FirstCut(shared.order.cuts(), copies.onTheWayOf(stage), stamps),
-                                inherited.mayHoldRecords()));
+                                inherited));
     }
 
     boolean givesTurns() {

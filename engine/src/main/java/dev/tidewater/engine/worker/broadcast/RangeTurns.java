@@ -329,6 +329,9 @@ public final class RangeTurns {
     }
 
     BroadcastPast.Turns toStore() {
+        if (sent != null && sent.holdsImportedRecords()) {
+            return BroadcastPast.Turns.ONLY_RECORDS;
+        }
         return new BroadcastPast.Turns(
                 reached.toStore(false),
                 steps.atMost(MAX_STORED_STEPS),

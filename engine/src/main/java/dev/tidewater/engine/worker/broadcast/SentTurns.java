@@ -5,6 +5,7 @@ import dev.tidewater.engine.port.Records;
 import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.problem.Problem;
 import dev.tidewater.engine.protocol.problem.TimeProblem;
+import dev.tidewater.engine.storage.checkpoint.BroadcastPast;
 import dev.tidewater.engine.storage.checkpoint.Turn;
 import dev.tidewater.engine.storage.checkpoint.TurnFloors.Track;
 import dev.tidewater.engine.time.Envelope;
@@ -46,13 +47,14 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
     private final boolean hasWholeKeyGroups;
 
     private final boolean hasInheritedRecords;
-    private LongSupplier firstDueMillis = () -> Long.MAX_VALUE;
+    private LongSupplier firstDueMillis;
 
     /** No record that it holds, or has inherited, is due later. */
     private long lastDueMillis;
 
     private long lastStepNanos;
     private boolean isFlushing;
+    private boolean wasImported;
 
     private boolean hasFirstCut;
 
@@ -74,7 +76,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
             TurnSteps steps,
             TrackFloors reached,
             FirstCut firstCut,
-            boolean hasInheritedRecords) {
+            BroadcastPast inherited) {
         this.firstCut = firstCut;
         this.shared = shared;
         this.stage = stage;
@@ -84,7 +86,9 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
         this.steps = steps;
         this.reached = reached;
         this.hasWholeKeyGroups = !KeyGroups.isCutBy(input.range().slice());
-        this.hasInheritedRecords = hasInheritedRecords;
+        this.hasInheritedRecords = inherited.mayHoldRecords();
+        this.firstDueMillis = () -> hasInheritedRecords ? WatermarkRule.NONE : Long.MAX_VALUE;
+        this.wasImported = inherited.turns().equals(Optional.of(BroadcastPast.Turns.ONLY_RECORDS));
         this.hasFirstCut = !reached.highest().cut().tables().isEmpty();
         this.lastDueMillis = shared.order().clock().nowMillis();
         this.lastStepNanos = nanos();
@@ -125,6 +129,9 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
 
     @Override
     public long watermarkLimit() {
+        if (holdsImportedRecords()) {
+            return WatermarkRule.NONE;
+        }
         long progressMillis = takesTurns() ? senders.deliveredMillis() : Long.MAX_VALUE;
         return steps.watermarkBefore(Math.min(progressMillis, firstDueMillis.getAsLong()));
     }
@@ -151,7 +158,7 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
 
     @Override
     public long dueLimitMillis() {
-        return isFlushing || !takesTurns()
+        return isFlushing || holdsImportedRecords() || !takesTurns()
                 ? Long.MAX_VALUE - 1
                 : Math.max(senders.deliveredMillis(), WatermarkRule.NONE + 1) - 1;
     }
@@ -185,6 +192,15 @@ final class SentTurns implements TurnSource, TurnOrder, Frontier.Turns {
     @Override
     public boolean holdsRecords() {
         return firstDueMillis.getAsLong() != Long.MAX_VALUE;
+    }
+
+    /**
+     * An import without the range's past has brought them. They were read before all that it has yet to read, and no step or floor keeps them
+     * ahead of that. So they go on at once, and the watermark stands still until they have.
+     */
+    boolean holdsImportedRecords() {
+        wasImported = wasImported && holdsRecords();
+        return wasImported;
     }
 
     /** See {@link RangeTurns#hasPassed}. While the tables are quiet, that needs no word from the senders. */
