@@ -2,6 +2,8 @@
 
 **Open.** It is what remains of the short counts in [OP1](bug-OP1-an-import-loses-held-records.md). A savepoint first brings all partitions to [a common turn](../decisions/a-common-turn-before-a-cut.md), so that no record is in flight. It does not if the job is below feature level 4, or a partition is blocked or more than a timeout behind. Records that wait for that partition are then in the savepoint's state.
 
+Before the common turn, a test of 70efaf292 on real processes showed this with no partition behind (FT1): new code lost 44 results, and the way back wrote 40 twice. That script now passes.
+
 A job that starts from the savepoint or from its export finishes them, with the rows of their own time. But the export's counts lack them. And new code that has moved an output between their sender and their stage would write it twice for them, or not at all. To avoid both, take the savepoint while no partition lags. An export has such records if it has the state `join.turns.records`.
 
 | option | why it was not built |
