@@ -409,6 +409,7 @@
 - [FL5. A whole restart made its plan while most workers were still waiting to join](bugs/bug-FL5-restart-planned-too-soon.md)
 - [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
 - [FR1. A table that is written round robin still loaded stale rows](bugs/bug-FR1-a-round-robin-table-loads-stale-rows.md)
+- [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
 - [G1. A leader that woke from a freeze could trim a replaced journal](bugs/bug-G1-trim-of-a-replaced-journal.md)
 - [G10. A worker missed a fence that lay at the offset of a lost commit](bugs/bug-G10-fence-in-the-place-of-a-lost-commit.md)
 - [G11. An offline output was asked again and again for every fenced term](bugs/bug-G11-offline-output-asked-for-every-term.md)
@@ -781,6 +782,7 @@
 - [TB7. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB7-a-partition-from-level-two.md)
 - [TB8. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB8-steps-from-the-floor.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
+- [TC1b. Keys that were loaded ahead exhausted the heap](bugs/bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
@@ -808,7 +810,13 @@
 - [TG7. A job's own function for late events saw a row that a map had changed](bugs/bug-TG7-own-late-function-saw-a-changed-row.md)
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)
 - [TJ1. Another field's getter let a null in JSON state come back as a default](bugs/bug-TJ1-another-getter-excused-a-null.md)
+- [TJ1b. A join by foreign key took away a plain join's load of its table](bugs/bug-TJ1b-a-foreign-key-takes-away-a-load.md)
 - [TJ2. A getter's default still blocked its range if the class had no setter](bugs/bug-TJ2-default-in-a-class-with-no-setter.md)
+- [TJ2b. `--until` dropped the rows of an `asTable()` table that was ranked or joined with a table](bugs/bug-TJ2b-an-end-cuts-a-table-made-of-a-flow.md)
+- [TJ3. A join of tables left deleted rows in its output after a restore or a renaming](bugs/bug-TJ3-deleted-rows-stay-in-the-output.md)
+- [TJ4. After an upgrade had lengthened an outer interval join, a record was both alone and paired](bugs/bug-TJ4-unpaid-and-then-paid.md)
+- [TJ4a. An upgrade to an outer interval join never reported the records that were waiting](bugs/bug-TJ4a-an-inner-join-becomes-an-outer-one.md)
+- [TJ5. After an import, a join by foreign key was asked about sides that its author cannot swap](bugs/bug-TJ5-a-foreign-key-join-is-asked-about-its-sides.md)
 - [TK1. An outage and a compacted table gave wrong joins](bugs/bug-TK1-compacted-table.md)
 - [TK10. An upgrade of an Avro schema could change stored values](bugs/bug-TK10-avro-resolutions.md)
 - [TK11. A job that was blocked on its first record skipped what retention deleted](bugs/bug-TK11-blocked-on-the-first-record.md)
@@ -853,6 +861,7 @@
 - [TO8. After `--same-fields`, `up` refused to replace a dead process](bugs/bug-TO8-up-after-vouching.md)
 - [TO9. A journal that was lost after an orderly stop cost all state](bugs/bug-TO9-journal-lost-after-an-orderly-stop.md)
 - [TP1. `--start TOPIC=resume` took the source's watermark back](bugs/bug-TP1-resume-takes-the-watermark-back.md)
+- [TP1b. A job with `--until` lost the rows of a compacted table](bugs/bug-TP1b-an-end-hides-what-replaced-a-row.md)
 - [TP2. A `joinAsOf` that became a `join` of the same name stopped the windows behind it](bugs/bug-TP2-timers-left-in-a-join.md)
 - [TP3. A change of the graph could read an outer join's side again, and repeat its results](bugs/bug-TP3-an-outer-side-is-read-again.md)
 - [TP3. A join could not be dropped under load if its stream also fed another join's table](bugs/bug-TP3-join-beside-a-self-join.md)
