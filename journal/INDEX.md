@@ -407,9 +407,9 @@
 - [FL3. A slow store made failovers read every output partition](bugs/bug-FL3-failovers-read-every-output.md)
 - [FL4. Each failover after an election reads the outputs' last minutes again](bugs/bug-FL4-each-failover-reads-the-outputs-again.md)
 - [FL5. A whole restart made its plan while most workers were still waiting to join](bugs/bug-FL5-restart-planned-too-soon.md)
-- [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
 - [FR1. A table that is written round robin still loaded stale rows](bugs/bug-FR1-a-round-robin-table-loads-stale-rows.md)
 - [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
+- [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
 - [G1. A leader that woke from a freeze could trim a replaced journal](bugs/bug-G1-trim-of-a-replaced-journal.md)
 - [G10. A worker missed a fence that lay at the offset of a lost commit](bugs/bug-G10-fence-in-the-place-of-a-lost-commit.md)
 - [G11. An offline output was asked again and again for every fenced term](bugs/bug-G11-offline-output-asked-for-every-term.md)
