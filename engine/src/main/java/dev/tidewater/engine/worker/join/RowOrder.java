@@ -136,7 +136,7 @@ final class RowOrder {
         // Such a key has moved in a growth, and its earlier partition is read first. Only a writer that learnt late of
         // the growth makes that wrong.
         boolean keepsItsPlace = change.origin == other.origin && !(arePlaced && stampTellsArrival());
-        return isOfAnotherReading || keepsItsPlace
+        return (isOfAnotherReading || keepsItsPlace)
                 ? arePlaced && rule.isSurelyBefore(change.arrivedByMillis, other.sentAfterMillis)
                 : precedes(other.stampMillis, other.sentAfterMillis, other.arrivedByMillis);
     }
