@@ -21,6 +21,9 @@ topics and maps, and a range notes them for an undeclared map. Code is refused i
 
 An older build skips the new field and checks what it did, so no feature level is needed.
 
+An outside test of the first fix found two faults. An array was offered to any `Object`, and a serializer that wrote its text gave another print in each JVM, which refused an unchanged job's second worker.
+And text inside a `@JsonValue` wrapper had no print. Arrays now go only to fields of their type, and a wrapper has the print of what it holds. The test also showed that a controller of 47b3386f1 drops the prints, so there are none until a later one has put a worker to work.
+
 ## What it costs, and what it cannot see
 A change is refused even if no stored key happens to have such a value. The first upgrade from 47b3386f1 has nothing to compare with, and still relies on the trial. So does an undeclared map
 whose note would exceed 600 bytes, since the hash of such a note must stay as it was. A custom serializer is seen only as far as the values in `JsonKeyPrints` show it.

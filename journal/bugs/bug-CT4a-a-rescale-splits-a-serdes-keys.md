@@ -10,7 +10,7 @@ A front writes each key again with the job's serializer, and that map's order di
 
 ## Fix
 Only the serializer could give such a key fixed bytes, and the job cannot change that, so the key waits. `UnstableOrders` looks in a key for the JDK's shuffled collections and for hash tables of enums.
-It objects only if one is out of order, and the bytes have its elements' words in that very order.
+It objects only if one is out of order, and the bytes have its elements' words closer together in that order than in the sorted one. At first any stretch in that order counted, and an outside test stopped a sorting serializer with a label that had a field's name.
 
 The first version also stopped broadcast tables with such keys. They store none and were right, so `TableKeys` passes them.
 

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.BeanPropertyWriter;
@@ -18,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -33,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -65,11 +68,11 @@ final class JsonKeyPrints {
             Double.NaN,
             new BigDecimal("1E+3"),
             new BigDecimal("1.10"),
-            new byte[] {-5, -1},
             new UUID(-1, 1));
 
-    /** Only for a field of their very type, since they need a jar that a job may add later. */
-    private static final List<Object> TIMES = List.of(
+    /** Only for a field of their very type. Times need a jar that a job may add later, and an array's text differs in each JVM. */
+    private static final List<Object> OF_EXACT_TYPES = List.of(
+            new byte[] {-5, -1},
             Date.from(TIME.toInstant()),
             Instant.from(TIME),
             LocalDate.from(TIME),
@@ -122,6 +125,10 @@ final class JsonKeyPrints {
         if (depth == MAX_DEPTH || !seen.add(type)) {
             return;
         }
+        writtenAs(type).ifPresent(plain -> {
+            prints.put(path + "()", printOf(plain, null));
+            addFieldsOf(plain, path + "()", depth + 1);
+        });
         Map<String, BeanPropertyWriter> properties = propertiesOf(type);
         JsonFields.membersOf(type, mapper).forEach((name, member) -> {
             String inner = path.isEmpty() ? name : path + "." + name;
@@ -130,6 +137,15 @@ final class JsonKeyPrints {
             }
             addFieldsOf(member, inner, depth + 1);
         });
+    }
+
+    /** The type of the value that Jackson writes in a wrapper's place. */
+    private Optional<JavaType> writtenAs(JavaType type) {
+        return type.hasRawClass(URI.class)
+                ? Optional.of(mapper.constructType(String.class))
+                : Optional.ofNullable(
+                                mapper.getSerializationConfig().introspect(type).findJsonValueAccessor())
+                        .map(AnnotatedMember::getType);
     }
 
     private Map<String, BeanPropertyWriter> propertiesOf(JavaType type) {
@@ -177,7 +193,7 @@ final class JsonKeyPrints {
     private static List<Object> valuesOf(JavaType type, int depth) {
         Class<?> raw = boxed(type);
         List<Object> values = new ArrayList<>(SCALARS);
-        TIMES.stream().filter(time -> time.getClass() == raw).forEach(values::add);
+        OF_EXACT_TYPES.stream().filter(value -> value.getClass() == raw).forEach(values::add);
         if (raw == Object.class) {
             values.addAll(containersOf(null, raw));
         } else if (JsonNode.class.isAssignableFrom(raw)) {

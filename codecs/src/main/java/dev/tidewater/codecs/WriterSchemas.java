@@ -42,7 +42,7 @@ final class WriterSchemas<T> {
                         () -> new UnknownSchemaException(
                                 named,
                                 "The registry has no such id under the topic's subjects. Check that the sender uses the same registry."
-                                        + " If that has several contexts, name the sender's subject or context with withSubject(...), where \":.:\" is the default one"));
+                                        + " If that has several contexts, or forbids the job to list them, name the sender's subject or context with withSubject(...), where \":.:\" is the default one"));
         try {
             if (!written.type().equals(format.type().name())) {
                 throw new IllegalArgumentException("it is " + written.type() + ", and not " + format.type());

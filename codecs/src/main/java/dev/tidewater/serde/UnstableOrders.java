@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +51,7 @@ final class UnstableOrders {
         visit(key, part -> {
             Collection<?> elements =
                     part instanceof Map<?, ?> map ? map.keySet() : part instanceof Set<?> set ? set : List.of();
-            if (elements.size() > 1 && isUnstable(part, elements) && !isSorted(elements) && show(bytes, elements)) {
+            if (elements.size() > 1 && isUnstable(part, elements) && show(bytes, elements)) {
                 found.add(part.getClass().getName());
             }
         });
@@ -64,39 +65,45 @@ final class UnstableOrders {
                         && leavesOf(elements).stream().anyMatch(Enum.class::isInstance));
     }
 
+    /** Other text in the key may repeat the elements' words, so the order in which they lie closest together counts. */
+    private static boolean show(byte[] bytes, Collection<?> elements) {
+        String text = new String(bytes, ISO_8859_1);
+        List<Object> sorted = new ArrayList<>(elements);
+        sorted.sort(Comparator.nullsFirst(UnstableOrders::compare));
+        return spanOf(elements, text) < spanOf(sorted, text);
+    }
+
     @SuppressWarnings("unchecked") // They are of one class.
-    private static boolean isSorted(Collection<?> elements) {
-        Object last = null;
-        for (Object next : elements) {
-            boolean areComparable = last instanceof Comparable && next != null && classOf(last) == classOf(next);
-            if (last != null
-                    && (areComparable
-                            ? ((Comparable<Object>) last).compareTo(next) > 0
-                            : leavesOf(last).toString().compareTo(leavesOf(next).toString()) > 0)) {
-                return false;
-            }
-            last = next;
-        }
-        return true;
+    private static int compare(Object one, Object other) {
+        return one instanceof Comparable && classOf(one) == classOf(other)
+                ? ((Comparable<Object>) one).compareTo(other)
+                : leavesOf(one).toString().compareTo(leavesOf(other).toString());
     }
 
     private static Class<?> classOf(Object value) {
         return value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
     }
 
-    /** Whether the bytes have the elements' words in this order. */
-    private static boolean show(byte[] bytes, Collection<?> elements) {
-        String text = new String(bytes, ISO_8859_1);
+    /** The length of the shortest stretch that has the elements' words in this order, or the highest number. */
+    private static int spanOf(Collection<?> elements, String text) {
         List<String> words = leavesOf(elements).stream()
                 .map(leaf -> leaf instanceof Enum<?> constant ? constant.name() : leaf.toString())
                 .map(word -> new String(word.getBytes(UTF_8), ISO_8859_1))
                 .filter(word -> endOf(word, text, 0) > 0)
                 .toList();
-        int at = 0;
-        for (int i = 0; i < words.size() && at >= 0; i++) {
-            at = endOf(words.get(i), text, at);
+        int shortest = Integer.MAX_VALUE;
+        int first = words.isEmpty() ? -1 : endOf(words.get(0), text, 0);
+        for (; first >= 0; first = endOf(words.get(0), text, first)) {
+            int at = first;
+            for (int i = 1; i < words.size() && at >= 0; i++) {
+                at = endOf(words.get(i), text, at);
+            }
+            if (at < 0) {
+                break;
+            }
+            shortest = Math.min(shortest, at - first + words.get(0).length());
         }
-        return at >= 0 && words.stream().distinct().count() > 1;
+        return shortest;
     }
 
     /** Where the word ends when it next stands alone, or -1. */

@@ -11,6 +11,7 @@ import dev.tidewater.api.UnknownSchemaException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Month;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +59,21 @@ class SerdeKeysTest {
         for (int count = 0; count < 30; count++) {
             assertThat(sorting.encode(new Series("m", Map.copyOf(labels(count)))))
                     .isEqualTo(plain.encode(new Series("m", new TreeMap<>(labels(count)))));
+        }
+    }
+
+    @Test
+    void aLabelWithTheNameOfAFieldMisleadsNeitherWay() throws IOException {
+        Codec<Series> sorting = codec(Series.class, SORTING).forKeys();
+        for (int i = 0; i < 100; i++) {
+            for (String other : List.of("app" + i, "zone" + i)) {
+                Series key = new Series("cpu", Map.of("name", "y", other, "x"));
+
+                assertThat(sorting.encode(key)).isEqualTo(SORTING.writeValueAsBytes(key));
+                if (!Arrays.equals(PLAIN.writeValueAsBytes(key), SORTING.writeValueAsBytes(key))) {
+                    assertWaits(Series.class, key);
+                }
+            }
         }
     }
 

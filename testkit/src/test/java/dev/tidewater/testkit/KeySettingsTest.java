@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
@@ -44,6 +47,13 @@ class KeySettingsTest {
     record Annotated(long id, @JsonInclude(Include.NON_NULL) String region) {}
 
     record Numbers(long id, int shard) {}
+
+    record AnyId(
+            @JsonSerialize(using = ToStringSerializer.class) Object id) {}
+
+    record Name(@JsonValue String text) {}
+
+    record Named(long id, List<Name> regions) {}
 
     record Day(LocalDate day) {}
 
@@ -87,6 +97,19 @@ class KeySettingsTest {
         assertThat(obstacle(rekeyed(PLAIN).carriedOverTo(rekeyed(WITHOUT_NULLS)), rekeyed(WITHOUT_NULLS)))
                 .contains("'region'");
         assertThat(Compatibility.ofKeys(rekeyed(WITHOUT_NULLS), rekeyed(PLAIN))).isPresent();
+    }
+
+    @Test
+    void aFieldThatIsWrittenAsItsTextHasTheSamePrintInEveryJvm() {
+        assertThat(JsonCodec.of(AnyId.class).keyPrints()).hasToString("{=0, id=b834e55e}");
+    }
+
+    @Test
+    void textInAWrapperIsHeldToItsEscapes() {
+        Codec<Named> escaping = codec(Named.class, JsonCodec.mapper().enable(JsonWriteFeature.ESCAPE_NON_ASCII));
+
+        assertThat(obstacle(rekeyed(JsonCodec.of(Named.class)), rekeyed(escaping)))
+                .contains("'regions.element()'");
     }
 
     @Test
