@@ -411,6 +411,9 @@
 - [FR1. A table that is written round robin still loaded stale rows](bugs/bug-FR1-a-round-robin-table-loads-stale-rows.md)
 - [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
 - [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
+- [FY2. A hand-written stage waits at a key's unread field even if it uses neither the key nor state](bugs/bug-FY2-a-stateless-function-waits-at-a-key.md)
+- [FY5. If the workers are upgraded before the controllers, a later change of a JSON key's bytes is not refused](bugs/bug-FY5-no-prints-if-workers-are-upgraded-first.md)
+- [FY8. The check of a key's unread fields blocked two kinds of sound job](bugs/bug-FY8-the-check-of-key-fields-blocks-sound-jobs.md)
 - [G1. A leader that woke from a freeze could trim a replaced journal](bugs/bug-G1-trim-of-a-replaced-journal.md)
 - [G10. A worker missed a fence that lay at the offset of a lost commit](bugs/bug-G10-fence-in-the-place-of-a-lost-commit.md)
 - [G11. An offline output was asked again and again for every fenced term](bugs/bug-G11-offline-output-asked-for-every-term.md)

@@ -11,6 +11,6 @@
 
 **Cause.** There were two. We had counted on a later change to have a later window. But after a reset or on another topic its window has no start, so offsets or timestamps were compared that have nothing to do with each other. And we believed a timestamp even where its own window showed it to be early.
 
-**Fix.** A partition's name in a mark stands for one reading of its topic, and only windows compare across two. A change that is stamped before its window does not lose by that to a sound one. [The decision](../decisions/the-order-of-a-rows-changes.md) says what stays.
+**Fix.** A partition's name in a mark stands for one reading of its topic, and only windows compare across two. A change that is stamped before its window does not lose by that to a sound one. [The decision](../decisions/the-order-of-a-rows-changes.md) says what stays. FR5's script now has 3 of 400 stale rows, all 20 ms apart, where two ranges race as they do on 47b3386f1.
 
 **Test.** `OrderOfRowChangesTest.ARowWithANoteOfItsLastChange`, with three planted bugs.

@@ -67,3 +67,6 @@ The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed tw
 - A busy job whose broker falls silent gets an error from `/v1/status` after about 5 s, also on 47b3386f1.
 - One savepoint just after a kill outlasted a tester's limit of 15 s.
 - `DeadLetterWriter.asSent` also decodes the letters of timers in a re-keyed stage, and accepts trailing bytes.
+- In a range whose code has lost its broadcast table, the watermark may pass held records while their timers load. Holding a record of nearly 8 MB may exceed what a call may write.
+- An Avro schema that is named in `registered` or `fingerprinted` counts as ignoring its extra fields in a key. `@JsonUnwrapped` may hide unread fields.
+- If the clock steps back between two turns, an event may still pass a due timer. An `--until` before a partition's start may hold later stages' timers until the job ends.

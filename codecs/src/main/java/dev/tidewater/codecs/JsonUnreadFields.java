@@ -38,7 +38,9 @@ final class JsonUnreadFields {
                     Object owner,
                     String name)
                     throws IOException {
-                if (parser.currentToken() != JsonToken.VALUE_NULL && !writes(owner, name)) {
+                // Kafka Connect's envelope describes its payload there.
+                boolean isOfEnvelope = name.equals("schema") && writes(owner, "payload");
+                if (parser.currentToken() != JsonToken.VALUE_NULL && !isOfEnvelope && !writes(owner, name)) {
                     ((Found) context.getAttribute(Found.class)).names().add(name);
                 }
                 parser.skipChildren();

@@ -1,6 +1,7 @@
 package dev.tidewater.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -21,6 +22,7 @@ import dev.tidewater.codecs.JsonCodec;
 import dev.tidewater.codecs.MemorySchemaRegistry;
 import dev.tidewater.codecs.RegistryCodec;
 import dev.tidewater.codecs.SchemaRegistry;
+import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import java.util.Arrays;
@@ -44,6 +46,8 @@ class UnreadKeyFieldsTest {
 
     @JsonIgnoreProperties(ignoreUnknown = true)
     record WithoutOthers(long id) {}
+
+    record Connect(Id payload) {}
 
     record Nested(List<Id> ids) {}
 
@@ -90,6 +94,27 @@ class UnreadKeyFieldsTest {
     void itIsTheSameKeyOnceTheTypeIgnoresTheField() {
         assertThat(totalsOfBothShards(JsonCodec.of(WithoutShard.class))).containsExactly(100L, 105L);
         assertThat(totalsOfBothShards(JsonCodec.of(WithoutOthers.class))).containsExactly(100L, 105L);
+    }
+
+    @Test
+    void theSchemaInKafkaConnectsEnvelopeIsNoFieldOfAKey() {
+        assertThat(unreadIn(Connect.class, "{\"schema\":{\"type\":\"struct\"},\"payload\":{\"id\":7}}"))
+                .isEmpty();
+        assertThat(unreadIn(Connect.class, "{\"schema\":{},\"payload\":" + NORTH + "}"))
+                .contains("shard");
+        assertThat(unreadIn(Id.class, "{\"id\":7,\"schema\":\"sales\"}")).contains("schema");
+    }
+
+    @Test
+    void aFunctionThatUsesNeitherKeyNorStateDoesNotWait() {
+        JobHarness harness = JobHarness.start(() -> Job.reading("in", IDS, Codecs.LONG)
+                .writing(TOTALS)
+                .process((_, amount, context) -> context.emit(TOTALS, "all", amount)));
+
+        KnownBug.expectFailure(
+                "FY2",
+                "shard",
+                () -> assertThatCode(() -> send(harness, NORTH, 100)).doesNotThrowAnyException());
     }
 
     @Test

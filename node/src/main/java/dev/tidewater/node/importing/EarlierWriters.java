@@ -5,6 +5,7 @@ import dev.tidewater.engine.storage.schema.Compatibility;
 import dev.tidewater.engine.storage.schema.JobSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StageSchema;
 import dev.tidewater.engine.storage.schema.JobSchema.StateSchema;
+import dev.tidewater.engine.storage.schema.KeyFieldChecks;
 import dev.tidewater.engine.storage.schema.Sides;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.ArrayList;
@@ -156,7 +157,7 @@ final class EarlierWriters {
                     .withPrints(own.prints())
                     .withCanonicalKeys(own.canonicalKeys())
                     .withKeyPrints(own.keyPrints())
-                    .withKeyFieldChecks(own.keyFieldChecks()));
+                    .withKeyFieldChecks(KeyFieldChecks.carriedOver(writer, own)));
         }
         return laidOut.stream().distinct().toList();
     }

@@ -55,8 +55,8 @@ public final class KeyFieldChecks {
         return List.copyOf(places);
     }
 
-    /** A stage that a change of the graph adds has merged nothing. */
-    static List<String> carriedOver(JobSchema writer, JobSchema heir) {
+    /** A stage that a change of the graph or an import adds has merged nothing. */
+    public static List<String> carriedOver(JobSchema writer, JobSchema heir) {
         return heir.keyFieldChecks().stream()
                 .filter(place -> writer.keyFieldChecks().contains(place)
                         || writer.stageNames().stream()
