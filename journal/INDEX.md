@@ -211,6 +211,7 @@
 - [A fourth reading of the changes since `f82a90be`](runs/fourth-reading-after-f82a90be.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [Runs on each version of Kafka](runs/kafka-versions.md)
+- [The runs that came with landing 755f0dbef](runs/landing-after-47b3386f1.md)
 - [Seeds that caught up late under a rush](runs/late-under-a-rush.md)
 - [The long runs](runs/long-runs.md)
 - [NEXMark and a large key in a rescale](runs/nexmark.md)
@@ -219,6 +220,7 @@
 - [Preparing release 0.3.0](runs/preparing-0.3.0.md)
 - [Every run of the check of the promises](runs/promise-checks.md)
 - [The release checks of 0.3](runs/release-checks-of-0.3.md)
+- [Second reading of the tests that changed after 755f0dbef](runs/second-reading-after-755f0dbef.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
 - [Second readings of the tests that the fixes of order changed](runs/second-readings-of-the-order-tests.md)
 - [Shards and saved working sets under faults](runs/shards-under-faults.md)
@@ -400,6 +402,8 @@
 - [F7. A partition gives no results while the job is called healthy](bugs/bug-F7-healthy-while-an-output-hangs.md)
 - [F8. A worker that cannot reach Kafka or the store is given work](bugs/bug-F8-work-for-a-worker-that-is-cut-off.md)
 - [F9. While any partition of any output is offline, a worker that joins processes nothing](bugs/bug-F9-joining-while-an-output-is-offline.md)
+- [FC3. A leader that dies in a savepoint can stop a job for several timeouts](bugs/bug-FC3-a-leader-that-dies-in-a-savepoint-stops-the-job.md)
+- [FC4. A backdated change beats a later one if it is read last](bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)

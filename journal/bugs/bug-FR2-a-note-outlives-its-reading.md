@@ -13,4 +13,6 @@
 
 **Fix.** A partition's name in a mark stands for one reading of its topic, and only windows compare across two. A change that is stamped before its window does not lose by that to a sound one. [The decision](../decisions/the-order-of-a-rows-changes.md) says what stays. FR5's script now has 3 of 400 stale rows, all 20 ms apart, where two ranges race as they do on 47b3386f1.
 
-**Test.** `OrderOfRowChangesTest.ARowWithANoteOfItsLastChange`, with three planted bugs.
+**A wrong step.** At first every reset began a reading, also one that only skipped an expired head. The changes behind that head were then read last and won: 50 of 50 rows were stale in an outside test of 809701207 (FC1). Now only a reset that can use offsets again does.
+
+**Test.** `OrderOfRowChangesTest.ARowWithANoteOfItsLastChange`, with three planted bugs, and `keepsTheNewerChangeIfAResetOnlySkipsAnExpiredHead`.

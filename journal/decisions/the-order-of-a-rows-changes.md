@@ -13,7 +13,7 @@ From feature level 4, a change's mark names its partition, and each row has a no
 | two partitions, windows apart | their windows |
 | two partitions, windows that overlap | their timestamps. If those are equal, a deletion comes first, and otherwise their arrival decides |
 
-A reset of the input, or another topic, begins a new *reading* of the table. Across two readings only windows count.
+A reset that rewinds the input, or another topic, begins a new *reading* of the table. Across two readings only windows count.
 
 The last row has two exceptions. A change that is stamped before its own window does not lose by that to a sound one. And if a growth has moved one key, its earlier partition is read first. A timestamp overrules that only if a broker gave it, or it lies within its window.
 

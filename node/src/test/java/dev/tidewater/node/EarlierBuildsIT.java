@@ -83,7 +83,8 @@ class EarlierBuildsIT {
     void soIsOneOf47b3386f1AtFeatureLevel3() throws Exception {
         unpack("47b3386f1/running-metering.zip", directory);
         try (TestCluster cluster = new TestCluster(directory)) {
-            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory).succeeds();
+            new Run(ENVIRONMENT, Run.HOME.resolve("tidewater"), "up", "--dir", directory, "--feature-level=3")
+                    .succeeds();
 
             assertGoesOn(cluster, Files.readAllLines(FILES.resolve("results/metering-notices-before.tsv")));
         }

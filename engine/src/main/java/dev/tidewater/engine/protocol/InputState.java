@@ -92,6 +92,11 @@ public record InputState(
             return predecessor.compareTo(firstEpoch) < 0 && successor.compareTo(firstEpoch) >= 0;
         }
 
+        /** Whether other records may have the offsets that were read. Any other reset only skips forward in the same log. */
+        public boolean rewinds() {
+            return until == Long.MAX_VALUE;
+        }
+
         /** To pass over deleted records is not to accept a lost tail, so the log beyond them must still be the one that was seen. */
         Checkpoint applyTo(Checkpoint closing) {
             return closing.withOffsets(this::apply)
@@ -168,7 +173,7 @@ public record InputState(
     /** Ticks from before this time say nothing of a record, since it may have taken the offset of one that was lost under the same leader epoch. */
     public long ticksCountFromMillis(int partition, long offset) {
         return resets.stream()
-                .filter(reset -> reset.partition == partition && reset.until == Long.MAX_VALUE && offset >= reset.to)
+                .filter(reset -> reset.partition == partition && reset.rewinds() && offset >= reset.to)
                 .mapToLong(Reset::millis)
                 .max()
                 .orElse(Long.MIN_VALUE);

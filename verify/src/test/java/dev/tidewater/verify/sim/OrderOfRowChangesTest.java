@@ -370,6 +370,46 @@ class OrderOfRowChangesTest {
 
             assertThat(lookUpEachRow()).containsOnly("third");
         }
+
+        /** Each partition has the older change of half of the rows, so that no order of reading can be right. */
+        @Test
+        void putsABackdatedChangeFirstInAFullStop() {
+            startJoining();
+            List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
+            whileAway(cluster.machines(), () -> {
+                for (int row = 0; row < LOWER.size(); row++) {
+                    String customer = LOWER.get(row);
+                    write(partitions.get(row % 2), "a " + customer, customer + " older", nowMillis() - 60_000);
+                    pass(1);
+                    write(partitions.get(1 - row % 2), "b " + customer, customer + " newer", nowMillis());
+                }
+            });
+            List<String> rows = lookUpEachRow();
+
+            KnownBug.expectFailure("FC4", "older", () -> assertThat(rows).containsOnly("newer"));
+        }
+
+        /** The older changes lie behind a record that expires in a full stop, so they are read last. */
+        @Test
+        void keepsTheNewerChangeIfAResetOnlySkipsAnExpiredHead() {
+            startJoining();
+            List<SimPartition> partitions = cluster.kafka().partitions(ROWS);
+            SimPartition blocked = partitions.getFirst();
+            whileAway(cluster.machines(), () -> {
+                write(blocked, "filler", "nobody expired", nowMillis());
+                blocked.trim(blocked.extent().end());
+                LOWER.forEach(customer -> write(blocked, "a " + customer, customer + " older", nowMillis()));
+                pass(2);
+                LOWER.forEach(
+                        customer -> write(partitions.getLast(), "b " + customer, customer + " newer", nowMillis()));
+            });
+
+            assertThat(order(new Remedy.ResetInput(ROWS, false, List.of())).kind())
+                    .isEqualTo(RemedyAnswer.Kind.APPLIED);
+            pass(20);
+
+            assertThat(lookUpEachRow()).containsOnly("newer");
+        }
     }
 
     /** The table goes from one partition to two, and one of its writers does not know that yet. */

@@ -61,7 +61,9 @@ class TimersAwaitEvidenceTest extends StagedSilences {
         beatFor(2);
 
         Runnable mend = cluster.kafka().takeOffline("in");
-        beatFor(LONG_SECONDS);
+        beatFor(28);
+        assertThat(lines).containsExactly("engine bob");
+        beatFor(LONG_SECONDS - 28);
         assertThat(lines).containsExactly("engine bob");
         assertThat(waits()).contains(Wait.INPUT);
         mend.run();

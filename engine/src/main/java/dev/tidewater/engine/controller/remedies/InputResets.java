@@ -122,15 +122,15 @@ final class InputResets {
                         .toList(),
                 Stream.concat(
                                 before.resets().stream()
-                                        .filter(reset ->
-                                                !partitions.contains(reset.partition()) || isNeeded(stage, reset)),
+                                        .filter(reset -> !partitions.contains(reset.partition())
+                                                || isNeeded(stage, reset)
+                                                || namesTheReading(reset, resets)),
                                 resets.stream())
                         .toList(),
                 // After a lost tail, or in another topic, new records may have those offsets.
                 before.backlogEnds().stream()
                         .filter(end -> resets.stream()
-                                .noneMatch(reset ->
-                                        reset.partition() == end.partition() && reset.until() == Long.MAX_VALUE))
+                                .noneMatch(reset -> reset.partition() == end.partition() && reset.rewinds()))
                         .toList(),
                 before.awaits(),
                 List.of(),
@@ -164,6 +164,11 @@ final class InputResets {
                 .anyMatch(epochState -> epochState.epoch().compareTo(reset.firstEpoch()) < 0);
     }
 
+    /** The last rewind names the present reading of a topic, so a reset that only skips must not displace it. */
+    private static boolean namesTheReading(InputState.Reset earlier, List<InputState.Reset> later) {
+        return earlier.rewinds() && later.stream().noneMatch(InputState.Reset::rewinds);
+    }
+
     private Stream<EpochState> epochStatesOf(int stage, int partition) {
         return readersOf(stage, partition).flatMap(state::currentIn);
     }
@@ -176,7 +181,7 @@ final class InputResets {
     private static <T> T rewound(T before, List<InputState.Reset> resets, OffsetChange<T> change) {
         T after = before;
         for (InputState.Reset reset : resets) {
-            if (reset.until() == Long.MAX_VALUE) {
+            if (reset.rewinds()) {
                 after = change.apply(after, reset.partition(), offset -> Math.min(offset, reset.to()));
             }
         }
@@ -184,14 +189,14 @@ final class InputResets {
     }
 
     private static InputPast rewound(InputPast past, List<InputState.Reset> resets) {
-        boolean reusesOffsets = resets.stream().anyMatch(reset -> reset.until() == Long.MAX_VALUE);
+        boolean reusesOffsets = resets.stream().anyMatch(InputState.Reset::rewinds);
         return reusesOffsets ? past.withAcceptedGaps(Optional.empty()) : past;
     }
 
     private static SchemaVerdict rewound(SchemaVerdict verdict, List<InputState.Reset> resets) {
         SchemaVerdict after = verdict;
         for (InputState.Reset reset : resets) {
-            after = reset.until() == Long.MAX_VALUE ? after.rewound(reset.partition(), reset.to()) : after;
+            after = reset.rewinds() ? after.rewound(reset.partition(), reset.to()) : after;
         }
         return after;
     }

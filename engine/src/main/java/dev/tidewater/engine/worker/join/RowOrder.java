@@ -19,7 +19,7 @@ import java.util.Optional;
  * newer one.
  *
  * <p>Offsets order the changes of one partition. Those of two go by the windows in which they reached Kafka, and by their timestamps if these overlap.
- * Only windows compare across two <em>readings</em> of a table. A reset of its input begins a new reading, and so does another topic.
+ * Only windows compare across two <em>readings</em> of a table. A reset that rewinds its input begins a new reading, and so does another topic.
  */
 final class RowOrder {
     /** The low bits of a partition's name are its index. */
@@ -103,6 +103,7 @@ final class RowOrder {
     /** Names a partition in the present reading of its topic. A job from a savepoint of the same topic goes on with that reading. */
     static long nameOf(String topic, InputState input, int index) {
         long lastReset = input.resets().stream()
+                .filter(InputState.Reset::rewinds)
                 .mapToLong(reset -> reset.firstEpoch().number())
                 .max()
                 .orElse(0);

@@ -33,6 +33,8 @@ final class ExtraResults {
     /** By the result's key and the side's row, the newest version that a result has had. */
     private final Map<String, Integer> versions = new HashMap<>();
 
+    private final Map<String, Long> tombstones = new TreeMap<>();
+
     private Optional<String> breach = Optional.empty();
 
     ExtraResults(Extra extra, Recipe recipe, Script script) {
@@ -45,7 +47,7 @@ final class ExtraResults {
         switch (extra) {
             case TABLE_JOIN, FOREIGN_KEY_JOIN, CROWDED_FOREIGN_KEY_JOIN -> {
                 written.remove(key);
-                value.ifPresent(row -> noteVersions(key, row));
+                value.ifPresentOrElse(row -> noteVersions(key, row), () -> tombstones.merge(key, 1L, Long::sum));
             }
             case TOP_N_OF_A_TABLE, COMBINED_TOTAL -> written.remove(key);
             default -> {}
@@ -92,7 +94,27 @@ final class ExtraResults {
                 return Optional.of(extra + " gave " + key + " " + own + " instead of " + wanted);
             }
         }
-        return breach.map(what -> "in " + extra + ", " + what);
+        return breach.or(this::surplusTombstone).map(what -> "in " + extra + ", " + what);
+    }
+
+    /** These are left and outer joins, in which only the deletion of a key's own row can delete its result. */
+    private Optional<String> surplusTombstone() {
+        return tombstones.entrySet().stream()
+                .filter(count -> count.getValue() > deletionsOf(count.getKey()))
+                .map(count -> count.getKey() + " was deleted " + count.getValue() + " times, but in the input only "
+                        + deletionsOf(count.getKey()))
+                .findFirst();
+    }
+
+    private long deletionsOf(String key) {
+        Stream<String> tables = switch (extra) {
+            case TABLE_JOIN -> Stream.of(Script.PLANS, Script.CUSTOMERS);
+            case FOREIGN_KEY_JOIN -> Stream.of(Script.PLANS);
+            default -> Stream.empty();
+        };
+        return tables.flatMap(script::in)
+                .filter(change -> change.value() == null && key.equals(change.key()))
+                .count();
     }
 
     private void noteVersions(String key, String row) {
