@@ -605,6 +605,7 @@
 - [LE3. A broadcast table that loaded across an election kept a deleted row](bugs/bug-LE3-broadcast-load-across-an-election.md)
 - [LE4. A range that was blocked by a lost tail took itself for caught up](bugs/bug-LE4-caught-up-in-a-lost-tail.md)
 - [LE5. A leap could be skipped while the range that had gone by it was down](bugs/bug-LE5-leap-skipped-during-a-failover.md)
+- [LF1. A worker can be dismissed with the last copy of a file that the store has lost](bugs/bug-LF1-a-worker-is-dismissed-with-the-last-copy.md)
 - [LX1. Nothing was checked inside a Protobuf message that is written as a group](bugs/bug-LX1-delimited-messages.md)
 - [LX2. After a growth, `isLate` misses late events](bugs/bug-LX2-is-late-after-a-growth.md)
 - [LX3. A key that a growth moves between old partitions takes its watermark along](bugs/bug-LX3-keys-take-their-watermark-along.md)

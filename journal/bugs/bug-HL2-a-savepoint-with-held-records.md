@@ -4,7 +4,7 @@
 
 Before the common turn, a test of 70efaf292 on real processes showed this with no partition behind (FT1): new code lost 44 results, and the way back wrote 40 twice. That script now passes.
 
-It also shows in calm if the flow that looks up is the table of a `join`, since the common turn must leave that source running. In an outside test of 809701207 (FC2), each savepoint of such a job had 5 to 20 of these records. New code lost 20 results, and the way back wrote 10 twice. No test has this shape yet.
+It also shows in calm if the flow that looks up is the table of a `join`, since the common turn must leave that source running. In an outside test of 809701207 (FC2), each savepoint of such a job had 5 to 20 of these records. New code lost 20 results, and the way back wrote 10 twice. And if the leader changes during `savepoint take --stop`, after the first stage has stopped, the new one skips the common turn. A job with two inputs then saved 168 such records (FC5). No test has either shape yet.
 
 A job that starts from the savepoint or from its export finishes them, with the rows of their own time. But the export's counts lack them. And new code that has moved an output between their sender and their stage would write it twice for them, or not at all. To avoid both, take the savepoint while no partition lags. An export has such records if it has the state `join.turns.records`.
 

@@ -17,6 +17,7 @@ BLOCKED
 | The same | `ExternalServicesIT` | Netty warned of a missing hardware address in a network namespace. Fixed. |
 | The same | `StaleDiskIT` | No leader was elected for 2 minutes. Not traced; it is in [the leads](../bugs/leads.md). |
 | The same | `WarmUpTest` | A timeout, probably from the load. |
+| The simulator's suites, the models and the planted bugs on 809701207 | Seed 974 of `LEDGER` | [LF1](../bugs/bug-LF1-a-worker-is-dismissed-with-the-last-copy.md) is open. |
 | RD2's script, four times | Twice it gave no verdict. Twice it missed changes, 119 and 68, with the first fix. | The second fix passes it. |
 | `ENDED_TWINS`, seed 27, on 70efaf292 and 0b9c8f581 | A later broadcast row | Later builds pass it only by their timing. Not traced; it is in the leads. |
 | Twins of `REKEY,PASS,JOIN_AS_OF,LOOKUP`, seeds 1, 2 and 22 | A missed change, as on 755f0dbef | Not traced; it is in the leads. |

@@ -309,6 +309,21 @@ class OrderOfRowChangesTest {
             assertThat(lookUpEachRow()).containsOnly("second");
         }
 
+        /** Some rows' changes then have windows that overlap. Any closer, and the two ranges that read them race. */
+        @Test
+        void takesOneThatFollowsWithinMilliseconds() {
+            startJoining();
+            pass(10);
+            for (String customer : LOWER) {
+                change(customer, "first", 0);
+                passMillis(20);
+                change(customer, "second", 60_000);
+                passMillis(333);
+            }
+
+            assertThat(lookUpEachRow()).containsOnly("second");
+        }
+
         @Test
         void takesAChangeThatUsesTheOffsetOfALostOne() {
             startJoining();
@@ -442,6 +457,18 @@ class OrderOfRowChangesTest {
             startAndGrow();
             whileAway(cluster.machines(), () -> {
                 LOWER.forEach(key -> write(only(ROWS), key, "replaced", nowMillis()));
+                pass(3);
+                LOWER.forEach(key -> write(partitionOf(ROWS, key), key, "last", nowMillis() - 3_600_000));
+            });
+
+            assertThat(lookUpEachRow()).containsOnly("last");
+        }
+
+        @Test
+        void alsoIfItBackdatesBothChanges() {
+            startAndGrow();
+            whileAway(cluster.machines(), () -> {
+                LOWER.forEach(key -> write(only(ROWS), key, "replaced", nowMillis() - 1_800_000));
                 pass(3);
                 LOWER.forEach(key -> write(partitionOf(ROWS, key), key, "last", nowMillis() - 3_600_000));
             });

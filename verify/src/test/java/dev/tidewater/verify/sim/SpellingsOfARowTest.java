@@ -87,6 +87,17 @@ class SpellingsOfARowTest extends StagedCounts {
     }
 
     @Test
+    void soDoesOneThatFollowsAnotherBackdatedChange() {
+        startOneWorker();
+        write(INPUT, LOWER, "1");
+        writeStampedEarly(ROWS, LOWER, "1", 10_000);
+        writeStampedEarly(ROWS, UPPER, "2", 30_000);
+        write(INPUT, LOWER, "2");
+
+        assertEachKeyGives(10L, 22L);
+    }
+
+    @Test
     void eachEventOfABacklogSeesTheRowOfItsTime() {
         startOneWorker();
         write(INPUT, LOWER, "1");

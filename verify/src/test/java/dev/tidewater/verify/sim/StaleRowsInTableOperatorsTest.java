@@ -71,7 +71,15 @@ class StaleRowsInTableOperatorsTest {
         job.pass(10);
 
         Map<String, String> latest = new TreeMap<>();
-        job.valuesIn(LATEST.topic()).forEach(change -> latest.put(word(change, 0), word(change, 1)));
+        job.cluster
+                .kafka()
+                .partitions(LATEST.topic())
+                .forEach(partition -> partition.showRecords((_, record) -> {
+                    String key =
+                            TEXT.decode(record.key(), 0, record.key().length).toLowerCase(Locale.ROOT);
+                    byte[] row = record.value();
+                    latest.compute(key, (_, _) -> row == null ? null : word(TEXT.decode(row, 0, row.length), 1));
+                }));
         assertThat(job.problems()).isEmpty();
         assertThat(latest).containsOnlyKeys(KEYS);
         return latest.values();
