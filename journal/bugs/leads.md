@@ -70,3 +70,4 @@ The check of twins says "BROADCAST_LOOKUP misses a change" in the undisturbed tw
 - In a range whose code has lost its broadcast table, the watermark may pass held records while their timers load. Holding a record of nearly 8 MB may exceed what a call may write.
 - An Avro schema that is named in `registered` or `fingerprinted` counts as ignoring its extra fields in a key. `@JsonUnwrapped` may hide unread fields.
 - If the clock steps back between two turns, an event may still pass a due timer. An `--until` before a partition's start may hold later stages' timers until the job ends.
+- `tidewater dist --help` takes the option for a directory, and fails with a message of `rm`.

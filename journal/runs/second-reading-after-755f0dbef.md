@@ -35,4 +35,4 @@ The reader is a model that wrote none of the changes, and it judged them from th
 | `TimersBeforeLaterEventsTest`, and the join in `TimersAwaitEvidenceTest` | Both are new since 755f0dbef. SX2 and SX3 must now pass. The join holds 2,000 more records, and has 15 s in place of 10 s to catch up. No false report is allowed at any time. | A join that needs 10 to 15 s to catch up. | as strict |
 | Two more planted bugs that were re-aimed | `run-ahead-of-a-tables-confirmation` and `let-later-timers-go-before-a-waiting-event` follow edits. The faults and the tests are the same. | Nothing. | as strict |
 
-The reading covers main up to fd0a7fa64. The last five rows concern e726fbf4e, which is [not in the tree](../bugs/bug-SX2-later-events-after-a-move.md). The three changes that were not accepted have been mended as the reader proposed.
+The reading covers main up to fd0a7fa64. The last five rows concern e726fbf4e, which is [not in the tree](../bugs/bug-SX2-later-events-after-a-move.md), except for its change to the join in `TimersAwaitEvidenceTest`. The three changes that were not accepted have been mended as the reader proposed.
