@@ -211,6 +211,7 @@
 - [A fourth reading of the changes since `f82a90be`](runs/fourth-reading-after-f82a90be.md)
 - [Hard moves on separate machines](runs/hard-moves-on-separate-machines.md)
 - [Runs on each version of Kafka](runs/kafka-versions.md)
+- [The runs that came with landing 755f0dbef](runs/landing-after-47b3386f1.md)
 - [Seeds that caught up late under a rush](runs/late-under-a-rush.md)
 - [The long runs](runs/long-runs.md)
 - [NEXMark and a large key in a rescale](runs/nexmark.md)
@@ -219,6 +220,7 @@
 - [Preparing release 0.3.0](runs/preparing-0.3.0.md)
 - [Every run of the check of the promises](runs/promise-checks.md)
 - [The release checks of 0.3](runs/release-checks-of-0.3.md)
+- [Second reading of the tests that changed after 755f0dbef](runs/second-reading-after-755f0dbef.md)
 - [A second reading of the changes since `f82a90be`](runs/second-reading-after-f82a90be.md)
 - [Second readings of the tests that the fixes of order changed](runs/second-readings-of-the-order-tests.md)
 - [Shards and saved working sets under faults](runs/shards-under-faults.md)
@@ -400,6 +402,8 @@
 - [F7. A partition gives no results while the job is called healthy](bugs/bug-F7-healthy-while-an-output-hangs.md)
 - [F8. A worker that cannot reach Kafka or the store is given work](bugs/bug-F8-work-for-a-worker-that-is-cut-off.md)
 - [F9. While any partition of any output is offline, a worker that joins processes nothing](bugs/bug-F9-joining-while-an-output-is-offline.md)
+- [FC3. A leader that dies in a savepoint can stop a job for several timeouts](bugs/bug-FC3-a-leader-that-dies-in-a-savepoint-stops-the-job.md)
+- [FC4. A backdated change beats a later one if it is read last](bugs/bug-FC4-a-backdated-change-wins-if-it-is-read-last.md)
 - [FK1. A range's other keys wait while a join by foreign key sends a large change](bugs/bug-FK1-other-keys-wait-for-a-large-change.md)
 - [FL1. A backlog of a few seconds can move a quarter of a large job's state](bugs/bug-FL1-a-passing-backlog-moves-the-fleet.md)
 - [FL2. When many links to the brokers are slow, workers are fenced in vain](bugs/bug-FL2-slow-links-fence-many-workers.md)
@@ -411,6 +415,9 @@
 - [FR1. A table that is written round robin still loaded stale rows](bugs/bug-FR1-a-round-robin-table-loads-stale-rows.md)
 - [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
 - [FT2. Imported held records came after their keys' later events](bugs/bug-FT2-imported-held-records-come-late.md)
+- [FY2. A hand-written stage waits at a key's unread field even if it uses neither the key nor state](bugs/bug-FY2-a-stateless-function-waits-at-a-key.md)
+- [FY5. If the workers are upgraded before the controllers, a later change of a JSON key's bytes is not refused](bugs/bug-FY5-no-prints-if-workers-are-upgraded-first.md)
+- [FY8. The check of a key's unread fields blocked two kinds of sound job](bugs/bug-FY8-the-check-of-key-fields-blocks-sound-jobs.md)
 - [G1. A leader that woke from a freeze could trim a replaced journal](bugs/bug-G1-trim-of-a-replaced-journal.md)
 - [G10. A worker missed a fence that lay at the offset of a lost commit](bugs/bug-G10-fence-in-the-place-of-a-lost-commit.md)
 - [G11. An offline output was asked again and again for every fenced term](bugs/bug-G11-offline-output-asked-for-every-term.md)
@@ -598,6 +605,7 @@
 - [LE3. A broadcast table that loaded across an election kept a deleted row](bugs/bug-LE3-broadcast-load-across-an-election.md)
 - [LE4. A range that was blocked by a lost tail took itself for caught up](bugs/bug-LE4-caught-up-in-a-lost-tail.md)
 - [LE5. A leap could be skipped while the range that had gone by it was down](bugs/bug-LE5-leap-skipped-during-a-failover.md)
+- [LF1. A worker can be dismissed with the last copy of a file that the store has lost](bugs/bug-LF1-a-worker-is-dismissed-with-the-last-copy.md)
 - [LX1. Nothing was checked inside a Protobuf message that is written as a group](bugs/bug-LX1-delimited-messages.md)
 - [LX2. After a growth, `isLate` misses late events](bugs/bug-LX2-is-late-after-a-growth.md)
 - [LX3. A key that a growth moves between old partitions takes its watermark along](bugs/bug-LX3-keys-take-their-watermark-along.md)
