@@ -153,6 +153,7 @@
 - [The controller's thresholds, in one place](decisions/the-controllers-thresholds.md)
 - [The cut of a growth](decisions/the-cut-of-a-growth.md)
 - [The leader of thousands of workers](decisions/the-leader-of-thousands.md)
+- [The order of a row's changes](decisions/the-order-of-a-rows-changes.md)
 - [A table's past is recorded](decisions/the-past-of-a-table.md)
 - [The protocol's corner cases](decisions/the-protocols-corner-cases.md)
 - [A broadcast lookup goes by timestamps only when it is behind](decisions/the-time-of-a-broadcast-lookup.md)
@@ -327,8 +328,8 @@
 - [CO3. An input that grew in a backlog made busy keys look silent](bugs/bug-CO3-growth-in-a-backlog.md)
 - [CP1. Compaction was cut down to single hashes](bugs/bug-CP1-compaction-cut-to-single-hashes.md)
 - [CT1. `reset-input --to latest` dropped the first half of a transaction](bugs/bug-CT1-reset-splits-a-transaction.md)
-- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT12. An accepted upgrade stranded the keys that had a null](bugs/bug-CT12-an-upgrade-strands-keys.md)
+- [CT1b. A table loses a row that is deleted under one spelling and written under another](bugs/bug-CT1b-a-respelt-row-is-lost.md)
 - [CT2. A rejected Kafka login counted as "the topic is gone"](bugs/bug-CT2-rejected-login-taken-for-a-lost-topic.md)
 - [CT2b. `joinAsOf` loses rows and revives deleted ones if their keys have two spellings](bugs/bug-CT2b-as-of-tombstones-go-by-arrival.md)
 - [CT3. Deleting a savepoint deleted the notes of its `copy-unread`](bugs/bug-CT3-deletion-takes-the-note-of-a-copy.md)
@@ -597,6 +598,11 @@
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
 - [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
+- [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
+- [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
+- [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
+- [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
+- [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
 - [OR3. Behind a `keyBy` and state, `joinAsOf` forgot that a record was late](bugs/bug-OR3-a-join-as-of-loses-a-mark.md)
@@ -618,6 +624,7 @@
 - [PB11. Windows that were open when an upgrade added `earlyEvery` gave no early result](bugs/bug-PB11-early-results-added-to-open-windows.md)
 - [PB12. A record that hung in an added partition ended one worker after another](bugs/bug-PB12-hang-in-an-added-partition.md)
 - [PB13. A forced skip of a timer that had gone kept every change of the graph from beginning](bugs/bug-PB13-forced-skip-never-spent.md)
+- [PB1a. Keys that differed only in a field which the job lacks were merged](bugs/bug-PB1a-keys-with-an-unread-field-merge.md)
 - [PB2. A skip behind `joinAsOf` dropped all of a key's records of that instant](bugs/bug-PB2-skip-drops-a-whole-instant.md)
 - [PB3. After a skip of one result of a window `withUpdates()`, that window gave no more](bugs/bug-PB3-skipped-result-silences-a-window.md)
 - [PB4. An upgrade could swap a join's sides if both came from one topic](bugs/bug-PB4-swapped-sides-of-one-topic.md)
