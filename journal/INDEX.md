@@ -105,6 +105,7 @@
 - [Only evidence moves the input clock](decisions/only-evidence-moves-the-input-clock.md)
 - [Operations in the fault check, and Kafka 3.9](decisions/operations-in-chaos.md)
 - [Outputs whose records are gone](decisions/outputs-without-evidence.md)
+- [An overdue timer finds its place by the ticks](decisions/overdue-timers-go-by-the-ticks.md)
 - [Overlapping a range's flushes](decisions/overlapping-flushes.md)
 - [Our own Kafka client, on NetworkClient](decisions/own-kafka-client.md)
 - [Pacing](decisions/pacing.md)
@@ -591,13 +592,8 @@
 - [O3. A sound leader was deposed when Kafka turned slow](bugs/bug-O3-deposed-when-kafka-turns-slow.md)
 - [O4. Results that were only held back count as in doubt](bugs/bug-O4-held-results-count-as-in-doubt.md)
 - [OD1. `resume-output` also took in workers that were about to go on by themselves](bugs/bug-OD1-order-takes-in-harmless-doubts.md)
-- [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
-- [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
-- [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
 - [OD1b. A table behind a `keyBy` keeps a stale row for good](bugs/bug-OD1b-a-rekeyed-table-keeps-a-stale-row.md)
 - [OD2. A grown table keeps a stale row if one of its writers has not heard of the growth](bugs/bug-OD2-two-writers-leave-a-stale-row.md)
-- [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
-- [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OD3. Timers passed the events that a join held](bugs/bug-OD3-timers-pass-held-events.md)
 - [OD5. A later stage's timers fired while the job asked about a growth](bugs/bug-OD5-timers-pass-a-question-about-growth.md)
 - [OP1. An import lost the records that waited for their turns](bugs/bug-OP1-an-import-loses-held-records.md)
@@ -698,9 +694,9 @@
 - [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
 - [SV4. Copying back did not mend a savepoint that had lost its manifest and a shared file](bugs/bug-SV4-copy-back-without-a-manifest.md)
 - [SV5. A listing without a size ended a command with a NullPointerException](bugs/bug-SV5-listing-without-a-size.md)
-- [SX2. After a move in a backlog, later events cancel timers](bugs/bug-SX2-later-events-after-a-move.md)
+- [SX2. After a move in a backlog, later events cancelled timers](bugs/bug-SX2-later-events-after-a-move.md)
 - [SX2a. An event of a faster source can cancel a timer that was due before it](bugs/bug-SX2a-later-events-from-a-faster-source.md)
-- [SX3. In a long backlog, later events cancel timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
+- [SX3. In a long backlog, later events cancelled timers](bugs/bug-SX3-later-events-in-a-long-backlog.md)
 - [T1. A deposed controller left a savepoint's pause standing](bugs/bug-T1-abandoned-cut-stays-paused.md)
 - [TA1. An import let a time to live change its clock](bugs/bug-TA1-import-changes-a-clock.md)
 - [TA10. A JSON tree as a key had one state for each order of its fields](bugs/bug-TA10-json-trees-as-keys.md)

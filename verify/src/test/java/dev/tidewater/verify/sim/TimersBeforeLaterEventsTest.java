@@ -5,27 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Output;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.Stage;
 import dev.tidewater.api.Timer;
 import dev.tidewater.engine.KnownBug;
-import dev.tidewater.engine.protocol.Command;
-import dev.tidewater.verify.sim.world.Timeline;
-import dev.tidewater.api.Service;
 import dev.tidewater.engine.port.Partition;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
-import dev.tidewater.verify.sim.cluster.Cluster;
-import java.time.Duration;
-import java.util.function.Consumer;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.Remedy;
+import dev.tidewater.verify.sim.cluster.Cluster;
+import dev.tidewater.verify.sim.cluster.Machine;
+import dev.tidewater.verify.sim.world.Timeline;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An order falls due each second. Every other one is paid just before that, and the rest 0.6 s too late. The job must report exactly the
@@ -130,8 +130,9 @@ class TimersBeforeLaterEventsTest extends StagedSilences {
     @Test
     void noneThatWasPaidInTimeIsReportedAfterAGrowth() {
         List<String> failing = new ArrayList<>();
-        alsoPrepare = each -> each.tap((machine, ports) ->
-                each.controllers().contains(machine) ? ports : LogTap.around(ports, (name, _) -> !failing.contains(name)));
+        alsoPrepare = each -> each.tap((machine, ports) -> each.controllers().contains(machine)
+                ? ports
+                : LogTap.around(ports, (name, _) -> !failing.contains(name)));
         beginWithOrders(20, 0);
         failing.addAll(List.of("exists", "isAnnounced", "describeTopic"));
         cluster.kafka().grow("in", 4);
@@ -247,8 +248,7 @@ class TimersBeforeLaterEventsTest extends StagedSilences {
             String key = "order " + order;
             long dueInMillis = 3_000 + 1_000L * order;
             send(key, now() + dueInMillis);
-            world.timeline()
-                    .after((dueInMillis + (order % 2 == 0 ? 600 : -50)) * Timeline.MILLIS, () -> pay(key));
+            world.timeline().after((dueInMillis + (order % 2 == 0 ? 600 : -50)) * Timeline.MILLIS, () -> pay(key));
         }
         // Others' records move the partitions' ends all the time.
         for (long millis = 0; millis < 1_000L * count; millis += 40) {

@@ -68,7 +68,16 @@ public record Tick(
 
     private Tick appendedAt(long millis) {
         return new Tick(
-                instance, askedMillis, answeredMillis, inputs, cut, clockAheadMillis, troubleMillis, writer, number, millis);
+                instance,
+                askedMillis,
+                answeredMillis,
+                inputs,
+                cut,
+                clockAheadMillis,
+                troubleMillis,
+                writer,
+                number,
+                millis);
     }
 
     /** Whether Kafka had a record by {@link #answeredMillis}, and before the cut was asked for. */

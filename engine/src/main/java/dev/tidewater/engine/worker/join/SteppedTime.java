@@ -68,6 +68,7 @@ public final class SteppedTime {
 
     /** A time may be the least or the greatest long. */
     private static double gapWithout(List<Step> steps, int index) {
-        return (double) steps.get(index + 1).millis() - (double) steps.get(index - 1).millis();
+        return (double) steps.get(index + 1).millis()
+                - (double) steps.get(index - 1).millis();
     }
 }

@@ -112,7 +112,10 @@ public final class InputTime {
                         taskContext.wake());
         if (clock != null && stage.hasJobsTimers() && !stage.isInternal() && queues.size() == 1) {
             clock.recallFrom(new PastEnds(
-                    stages.order(), stages.clock(), queues.getFirst(), taskContext.inputs().layout()));
+                    stages.order(),
+                    stages.clock(),
+                    queues.getFirst(),
+                    taskContext.inputs().layout()));
         }
         return clock;
     }

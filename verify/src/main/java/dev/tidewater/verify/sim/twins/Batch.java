@@ -126,7 +126,9 @@ final class Batch {
             case WATCHDOG -> {
                 boolean keptUp =
                         history.disturbances().isEmpty() && script.growth().isEmpty();
-                observed.silences().breachOf(index, key, items, keptUp, sent -> isPlacedAmongTimers(index, sent)).ifPresent(breaches::add);
+                observed.silences()
+                        .breachOf(index, key, items, keptUp, sent -> isPlacedAmongTimers(index, sent))
+                        .ifPresent(breaches::add);
                 yield items;
             }
         };

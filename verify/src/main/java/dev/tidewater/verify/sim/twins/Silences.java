@@ -62,7 +62,8 @@ final class Silences {
             if (count < records.size()) {
                 Sent next = records.get(count);
                 long lateMillis = next.arrivalMillis() - report.dueMillis();
-                long silentMillis = next.arrivalMillis() - records.get(count - 1).arrivalMillis();
+                long silentMillis =
+                        next.arrivalMillis() - records.get(count - 1).arrivalMillis();
                 if (report.hasFired() && lateMillis < -CLOCK_ERROR_MILLIS) {
                     return Optional.of("a timer of " + key + " overtook " + next + ": " + report);
                 }
