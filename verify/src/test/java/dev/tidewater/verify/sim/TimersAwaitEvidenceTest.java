@@ -184,14 +184,18 @@ class TimersAwaitEvidenceTest extends StagedSilences {
 
     @Test
     void aTimerWaitsForTheEventsThatAJoinHoldsForABlockedTable() {
-        jobs = _ -> {
+        jobs = spend -> {
             Pipeline pipeline = new Pipeline();
             pipeline.from(source.get())
                     .byKey()
                     .join(
                             "joined",
                             pipeline.table(Job.reading("rows", Codecs.STRING, Codecs.STRING)),
-                            (wish, _) -> wish)
+                            (wish, _) -> {
+                // The table's marks have all come long before the last held event goes on.
+                spend.accept(Timeline.MILLIS);
+                return wish;
+            })
                     .byKey(Codecs.LONG)
                     .process("watchdog", new Watchdog())
                     .inStage(stage -> stage.keeping(DUE))
@@ -203,11 +207,14 @@ class TimersAwaitEvidenceTest extends StagedSilences {
         beatFor(4);
 
         Runnable mend = cluster.kafka().takeOffline("rows");
+        IntStream.range(0, 2_000).forEach(i -> send("other " + i % 50, ECHO));
         beatFor(LONG_SECONDS);
         assertThat(linesWith("silent")).isEmpty();
         assertThat(waits()).contains(Wait.TABLE, Wait.EARLIER_STAGE);
         mend.run();
-        beatFor(10);
+        // A new event would keep the join from reaching the marks.
+        runSeconds(2);
+        beatFor(13);
 
         assertOnlyARealSilenceIsReported();
     }

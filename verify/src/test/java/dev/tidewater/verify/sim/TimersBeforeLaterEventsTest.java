@@ -146,10 +146,10 @@ class TimersBeforeLaterEventsTest extends StagedSilences {
         assertThat(status().ranges()).allMatch(range -> range.lag() == 0);
     }
 
-    /** That is so until a controller of this build has started. */
+    /** A job that had no ticks before may lack the right to them, or the topic. */
     @Test
-    void eventsDoNotWaitForATopicOfTicksThatDoesNotExist() {
-        alsoPrepare = each -> each.tap((_, ports) -> withoutTicks(ports));
+    void eventsDoNotWaitForTicksThatKafkaRefuses() {
+        alsoPrepare = each -> each.tap((_, ports) -> LogTap.denying(ports, (_, arguments) -> concernsTicks(arguments)));
         startWith(0);
         send("ann", HEARTBEAT);
         runSeconds(1);
@@ -171,18 +171,6 @@ class TimersBeforeLaterEventsTest extends StagedSilences {
         runSeconds(50);
 
         KnownBug.expectFailure("SX2a", MISSED, this::assertOnlyTheLateOnesAreReported);
-    }
-
-    @SuppressWarnings("unchecked")
-    private static Ports withoutTicks(Ports ports) {
-        Ports failing = LogTap.around(ports, (_, arguments) -> !concernsTicks(arguments));
-        return LogTap.through(ports, (_, method, arguments) -> {
-            if (method.getName().equals("exists") && concernsTicks(arguments)) {
-                ((Consumer<Result<Boolean>>) arguments[1]).accept(Result.ok(false));
-                return null;
-            }
-            return method.invoke(failing.log(), arguments);
-        });
     }
 
     private static boolean concernsTicks(Object[] arguments) {

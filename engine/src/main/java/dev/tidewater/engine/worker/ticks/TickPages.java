@@ -114,7 +114,7 @@ public final class TickPages {
         isAskingExtent = true;
         List<Runnable> covered = awaitingExtent;
         awaitingExtent = new ArrayList<>();
-        this.<Log.Extent>persist(this::findExtent, result -> {
+        this.<Log.Extent>persist(answer -> ports.log().estimateExtent(log, answer), result -> {
             isAskingExtent = false;
             switch (result) {
                 case Result.Ok<Log.Extent>(Log.Extent found) -> onExtent(found);
@@ -122,23 +122,6 @@ public final class TickPages {
             }
             covered.forEach(Runnable::run);
             askExtent();
-        });
-    }
-
-    /** A topic that no controller has created has no ticks to wait for. */
-    private void findExtent(Consumer<Result<Log.Extent>> then) {
-        ports.log().estimateExtent(log, result -> {
-            if (result instanceof Result.Failed<Log.Extent> failed && failed.fault() == Result.Fault.UNAVAILABLE) {
-                ports.log()
-                        .exists(
-                                log,
-                                exists -> then.accept(
-                                        exists.equals(Result.ok(false))
-                                                ? Result.failed(Result.Fault.REFUSED, "it does not exist")
-                                                : result));
-            } else {
-                then.accept(result);
-            }
         });
     }
 
