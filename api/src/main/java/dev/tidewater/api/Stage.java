@@ -76,6 +76,15 @@ public final class Stage<K, V> {
         return parts.isFront;
     }
 
+    /**
+     * Whether it keeps no state, and sends a key's spellings on as one key. Ranges go by the senders' bytes, so each of its partitions
+     * must be one range, or two spellings could change places.
+     */
+    public boolean joinsSpellings() {
+        boolean isOnlyASource = parts.keyLayout == KeyLayout.CHECKED && parts.keyUse == KeyUse.NONE;
+        return parts.isFront || (parts.passesKeysOn && (isOnlyASource || hasKeysWithSchemaIds()));
+    }
+
     public KeyUse keyUse() {
         return parts.keyUse;
     }
@@ -154,6 +163,11 @@ public final class Stage<K, V> {
     /** Whether a sender only changes the table of this stage's join, and so gives none of its results their time. */
     public boolean takesOnlyRowsFrom(Stage<?, ?> sender) {
         return parts.takesOnlyRowsFrom.contains(sender.name());
+    }
+
+    /** Whether a sender's records are known to give results here, even if the stage's other senders send nothing. */
+    public boolean givesResultsAloneFor(Stage<?, ?> sender) {
+        return parts.givesResultsAloneFor.contains(sender.name());
     }
 
     /** If it keeps the tables of all its senders, and so needs all that their sources hold, the name of a state that has rows. */
@@ -369,6 +383,12 @@ public final class Stage<K, V> {
             return this;
         }
 
+        /** Not for jobs. See {@link Stage#joinsSpellings}. */
+        public Builder<K, V> passingKeysOn() {
+            parts.passesKeysOn = true;
+            return this;
+        }
+
         /** Not for jobs. See {@link Stage#isStreamAndTable}. */
         public Builder<K, V> beingStreamAndTable() {
             parts.isStreamAndTable = true;
@@ -402,6 +422,13 @@ public final class Stage<K, V> {
         /** Not for jobs. A join names the stages that send it only its table's rows. */
         public Builder<K, V> takingOnlyRowsFrom(List<String> senders) {
             parts.takesOnlyRowsFrom = List.copyOf(senders);
+            return this;
+        }
+
+        /** Not for jobs. An operator names the stages whose records give results without a partner. */
+        public Builder<K, V> givingResultsAloneFor(List<String> senders) {
+            parts.givesResultsAloneFor = Stream.concat(parts.givesResultsAloneFor.stream(), senders.stream())
+                    .toList();
             return this;
         }
 
