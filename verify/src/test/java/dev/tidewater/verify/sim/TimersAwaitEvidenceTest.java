@@ -188,14 +188,11 @@ class TimersAwaitEvidenceTest extends StagedSilences {
             Pipeline pipeline = new Pipeline();
             pipeline.from(source.get())
                     .byKey()
-                    .join(
-                            "joined",
-                            pipeline.table(Job.reading("rows", Codecs.STRING, Codecs.STRING)),
-                            (wish, _) -> {
-                // The table's marks have all come long before the last held event goes on.
-                spend.accept(Timeline.MILLIS);
-                return wish;
-            })
+                    .join("joined", pipeline.table(Job.reading("rows", Codecs.STRING, Codecs.STRING)), (wish, _) -> {
+                        // The table's marks have all come long before the last held event goes on.
+                        spend.accept(Timeline.MILLIS);
+                        return wish;
+                    })
                     .byKey(Codecs.LONG)
                     .process("watchdog", new Watchdog())
                     .inStage(stage -> stage.keeping(DUE))
