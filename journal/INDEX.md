@@ -3,6 +3,7 @@
 `./tidewater format` writes this list from the pages' titles.
 
 ## Decisions
+- [A common turn before a cut](decisions/a-common-turn-before-a-cut.md)
 - [A drain that stays](decisions/a-drain-that-stays.md)
 - [A failover in one round trip to the store](decisions/a-failover-in-one-round-trip.md)
 - [A full cache at a quarter hour](decisions/a-full-cache.md)
@@ -295,6 +296,7 @@
 - [C7. A job kept the input topic of its first controller, and was healthy while it ignored the topic that its code named](bugs/bug-C7-first-controllers-input.md)
 - [C8. After `accept-store`, the savepoint that a job still read was shown as unused](bugs/bug-C8-lost-claim.md)
 - [C9. A job that was restored on other partitions could not start once its unused savepoint was deleted](bugs/bug-C9-early-deletion.md)
+- [CD6. A new broadcast table has no ticks until the controllers have the new code](bugs/bug-CD6-a-first-broadcast-table-before-the-controllers-have-it.md)
 - [CD8. An unanswered question made timers pass a readable backlog](bugs/bug-CD8-timers-pass-a-readable-backlog.md)
 - [CH1. A change that drops a join lost the events that it held](bugs/bug-CH1-dropped-join.md)
 - [CH2. Held events were decoded with a new codec](bugs/bug-CH2-held-format.md)
@@ -351,6 +353,7 @@
 - [CT4b. A serde that does not sort gives equal keys two states](bugs/bug-CT4b-a-serdes-map-in-two-orders.md)
 - [CT5. The limit on waiting moves also refused `drain`](bugs/bug-CT5-queue-of-moves-refuses-a-drain.md)
 - [CT5a. Two spellings of a key in one partition changed places](bugs/bug-CT5a-spellings-in-one-partition-change-places.md)
+- [CT5b. After a growth to no multiple, two spellings in one partition can change places](bugs/bug-CT5b-spellings-change-places-after-a-growth.md)
 - [CT6. One offline partition of the journal kept a worker from joining](bugs/bug-CT6-offline-journal-keeps-workers-out.md)
 - [CT6a. A re-keyed stage made dead letters of records over 2.1 MB](bugs/bug-CT6a-large-records-become-dead-letters.md)
 - [CT7. `certs` made its directory with mode 0755](bugs/bug-CT7-certs-directory-is-open.md)
@@ -405,6 +408,8 @@
 - [FL3. A slow store made failovers read every output partition](bugs/bug-FL3-failovers-read-every-output.md)
 - [FL4. Each failover after an election reads the outputs' last minutes again](bugs/bug-FL4-each-failover-reads-the-outputs-again.md)
 - [FL5. A whole restart made its plan while most workers were still waiting to join](bugs/bug-FL5-restart-planned-too-soon.md)
+- [FR1. A table that is written round robin still loaded stale rows](bugs/bug-FR1-a-round-robin-table-loads-stale-rows.md)
+- [FR2. The note of a row's last change could make a later change lose](bugs/bug-FR2-a-note-outlives-its-reading.md)
 - [G1. A leader that woke from a freeze could trim a replaced journal](bugs/bug-G1-trim-of-a-replaced-journal.md)
 - [G10. A worker missed a fence that lay at the offset of a lost commit](bugs/bug-G10-fence-in-the-place-of-a-lost-commit.md)
 - [G11. An offline output was asked again and again for every fenced term](bugs/bug-G11-offline-output-asked-for-every-term.md)
@@ -445,7 +450,8 @@
 - [H3. Expired producer state is believed once compaction has been turned off](bugs/bug-H3-state-of-a-topic-that-was-compacted.md)
 - [H4. A broker that is behind lets a job go on with an output's old number of partitions](bugs/bug-H4-lagging-broker-hides-a-growth.md)
 - [H5. An orderly stop leaves results in doubt if the controller is stopped right after the workers](bugs/bug-H5-controller-stopped-right-after-its-workers.md)
-- [HL1. A change of the graph can give a slow partition's backlog later broadcast rows](bugs/bug-HL1-later-rows-after-a-change-of-the-graph.md)
+- [HL1. A change of the graph can give a blocked partition's backlog later broadcast rows](bugs/bug-HL1-later-rows-after-a-change-of-the-graph.md)
+- [HL2. A savepoint can have records that wait for their turns](bugs/bug-HL2-a-savepoint-with-held-records.md)
 - [I1. A worker that came back after many failures could take from a dozen others](bugs/bug-I1-many-sources.md)
 - [I10. On Kafka 3.9 an output's lost tail could go unreported](bugs/bug-I10-lost-output-tail-on-kafka-3-9.md)
 - [I2. One broker's wrong clock stopped a job with a time to live once a worker restarted](bugs/bug-I2-brokers-clock-blocks-a-new-worker.md)
@@ -632,6 +638,7 @@
 - [OP2. A change of the graph lost or repeated the results of held records](bugs/bug-OP2-a-change-of-the-graph-loses-held-records.md)
 - [OP3. After some restores, the backlog gets the latest broadcast rows](bugs/bug-OP3-a-restore-takes-its-backlog-for-a-backfill.md)
 - [OP4. Timers that an upgrade added did not fire until it was over](bugs/bug-OP4-timers-in-a-rolling-upgrade.md)
+- [OP5. A rolling upgrade that removed a broadcast table stalled the old workers](bugs/bug-OP5-removing-a-broadcast-table-stalls-old-workers.md)
 - [OP6. This build's `status` fails against a node of 9d552cb60](bugs/bug-OP6-status-fails-against-an-older-node.md)
 - [OR1. After `order-join` changed from arrival to stamps, held events got a later row](bugs/bug-OR1-a-later-row-after-the-answer-changes.md)
 - [OR2. A join by arrival took a key back to an earlier row](bugs/bug-OR2-a-join-by-arrival-goes-back.md)
@@ -717,6 +724,7 @@
 - [RD5. Behind a `keyBy`, `status` says healthy for a while in an old backlog](bugs/bug-RD5-an-old-backlog-passes-for-healthy.md)
 - [RP13. An empty fetch from tiered storage was taken for compaction](bugs/bug-RP13-empty-fetch-from-tiered-storage.md)
 - [RP3. A schema in another context of the registry was misread](bugs/bug-RP3-schema-of-another-context.md)
+- [RP4. A sliding window whose panes exceeded 128 MiB blocked for good](bugs/bug-RP4-a-long-sliding-window-blocks.md)
 - [RP5. Six faults of the launcher and the commands](bugs/bug-RP5-containers-and-commands.md)
 - [RP5a. A worker with a full heap could die with no message and no mark](bugs/bug-RP5a-a-second-thread-halts-first.md)
 - [RP6a. A blocked job kept asking for machines that it could not use](bugs/bug-RP6a-a-blocked-job-keeps-its-wish.md)
@@ -740,6 +748,9 @@
 - [ST2. When keys are hot in turn, the controller stops cutting them out](bugs/bug-ST2-hot-keys-in-turn.md)
 - [ST2. Two ways to wrong counts on a mirror](bugs/bug-ST2-wrong-counts-on-a-mirror.md)
 - [ST3. Settings of `--kafka-config` that had no effect](bugs/bug-ST3-settings-that-kafka-never-got.md)
+- [ST3b. Events wait for all the timers of their range that fall due together](bugs/bug-ST3b-events-wait-for-other-keys-timers.md)
+- [ST4. A slow store makes a failover several times as long for keys that were not in use](bugs/bug-ST4-a-slow-store-slows-a-failover.md)
+- [ST5. A growth of a job with several stages and 48 partitions can add over 500 ms](bugs/bug-ST5-a-growth-of-several-stages-is-at-the-limit.md)
 - [SV1. An import connected stages whose watermarks differed](bugs/bug-SV1-import-connects-stages-in-different-times.md)
 - [SV2. An import let a new reader repeat a topic's records](bugs/bug-SV2-import-repeats-through-a-new-reader.md)
 - [SV3. A restore forgot the skip of a timer](bugs/bug-SV3-restore-forgets-a-timers-skip.md)
@@ -771,6 +782,7 @@
 - [TB7. After an upgrade, a new growth counted events that were late in their own partition](bugs/bug-TB7-a-partition-from-level-two.md)
 - [TB8. With steppingAtMost, a backlog over a growth sent sound events to the late topic](bugs/bug-TB8-steps-from-the-floor.md)
 - [TC1. A key's processing-time timers saw the watermark go back](bugs/bug-TC1-timers-see-the-watermark-go-back.md)
+- [TC1b. Keys that were loaded ahead exhausted the heap](bugs/bug-TC1b-keys-loaded-ahead-exhaust-the-heap.md)
 - [TC2. A few hundred small records of one key and timestamp blocked a join or inTimeOrder for good](bugs/bug-TC2-small-records-with-large-results.md)
 - [TC3. Ranges stalled for ever behind a released epoch whose span had been trimmed](bugs/bug-TC3-stall-behind-a-trimmed-span.md)
 - [TC4. A join did not wait for its table if the stream first passed a function or a window](bugs/bug-TC4-join-behind-a-function-does-not-wait.md)
@@ -798,7 +810,13 @@
 - [TG7. A job's own function for late events saw a row that a map had changed](bugs/bug-TG7-own-late-function-saw-a-changed-row.md)
 - [TG8. A getter's default blocked its range if Jackson named the property differently](bugs/bug-TG8-default-of-an-oddly-named-field.md)
 - [TJ1. Another field's getter let a null in JSON state come back as a default](bugs/bug-TJ1-another-getter-excused-a-null.md)
+- [TJ1b. A join by foreign key took away a plain join's load of its table](bugs/bug-TJ1b-a-foreign-key-takes-away-a-load.md)
 - [TJ2. A getter's default still blocked its range if the class had no setter](bugs/bug-TJ2-default-in-a-class-with-no-setter.md)
+- [TJ2b. `--until` dropped the rows of an `asTable()` table that was ranked or joined with a table](bugs/bug-TJ2b-an-end-cuts-a-table-made-of-a-flow.md)
+- [TJ3. A join of tables left deleted rows in its output after a restore or a renaming](bugs/bug-TJ3-deleted-rows-stay-in-the-output.md)
+- [TJ4. After an upgrade had lengthened an outer interval join, a record was both alone and paired](bugs/bug-TJ4-unpaid-and-then-paid.md)
+- [TJ4a. An upgrade to an outer interval join never reported the records that were waiting](bugs/bug-TJ4a-an-inner-join-becomes-an-outer-one.md)
+- [TJ5. After an import, a join by foreign key was asked about sides that its author cannot swap](bugs/bug-TJ5-a-foreign-key-join-is-asked-about-its-sides.md)
 - [TK1. An outage and a compacted table gave wrong joins](bugs/bug-TK1-compacted-table.md)
 - [TK10. An upgrade of an Avro schema could change stored values](bugs/bug-TK10-avro-resolutions.md)
 - [TK11. A job that was blocked on its first record skipped what retention deleted](bugs/bug-TK11-blocked-on-the-first-record.md)
@@ -843,6 +861,7 @@
 - [TO8. After `--same-fields`, `up` refused to replace a dead process](bugs/bug-TO8-up-after-vouching.md)
 - [TO9. A journal that was lost after an orderly stop cost all state](bugs/bug-TO9-journal-lost-after-an-orderly-stop.md)
 - [TP1. `--start TOPIC=resume` took the source's watermark back](bugs/bug-TP1-resume-takes-the-watermark-back.md)
+- [TP1b. A job with `--until` lost the rows of a compacted table](bugs/bug-TP1b-an-end-hides-what-replaced-a-row.md)
 - [TP2. A `joinAsOf` that became a `join` of the same name stopped the windows behind it](bugs/bug-TP2-timers-left-in-a-join.md)
 - [TP3. A change of the graph could read an outer join's side again, and repeat its results](bugs/bug-TP3-an-outer-side-is-read-again.md)
 - [TP3. A join could not be dropped under load if its stream also fed another join's table](bugs/bug-TP3-join-beside-a-self-join.md)
@@ -901,6 +920,7 @@
 - [US1. With a time to live in event time, a late event's repeat was charged twice](bugs/bug-US1-late-repeat-charged-twice.md)
 - [US13. A rejected record moved the watermark while a broadcast row's schema was pending](bugs/bug-US13-dry-call-and-a-pending-schema.md)
 - [US14. A few milliseconds between a node's two clocks gave a join a later row](bugs/bug-US14-short-leap-undoes-a-joins-order.md)
+- [US2. A call that writes and emits over 8 MiB blocks its range](bugs/bug-US2-a-call-that-writes-too-much-blocks.md)
 - [US3. The load policy shrank jobs that were behind or blind, and grew one that was blocked](bugs/bug-US3-autoscaler-does-harm.md)
 - [UW1. A held record's dead letter was an internal frame](bugs/bug-UW1-a-held-records-dead-letter.md)
 - [UW2. An accepted upgrade that gives a source its first state blocks every partition](bugs/bug-UW2-a-first-state-blocks-every-partition.md)

@@ -92,6 +92,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final WatermarkEmitter marks;
     private final ProgressRounds progressRounds;
     private final SavepointHandler cuts;
+    private final CommonTurnHandler commonTurn;
     private final TermHolds holds;
     private final PartCopies partCopies;
     private final StoreGuard guard;
@@ -226,6 +227,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.departures = new MigrationSource(migration, this::frozenCopy);
         this.greetings = new ConnectionWarmupHandler(termContext, layout);
         this.cuts = new SavepointHandler(taskContext, ranges);
+        this.commonTurn = new CommonTurnHandler(taskContext, ranges);
         this.holds = new TermHolds(clock, committer, snapshots, cuts);
         this.partCopies = new PartCopies(termContext, migration.replay());
         this.waiver = new JournalWaiver(committer, ranges.values());
@@ -340,7 +342,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             when nonce == termContext.admission().nonce() ->
                 termContext.localFiles().detachSavepoint();
             case Message.Quit(long nonce) when nonce == termContext.admission().nonce() -> quit(() -> {});
-            case Message.ProgressWanted wish when wish.instance().equals(instance()) -> progressRounds.onWanted(wish);
+            case Message.ProgressWanted wish
+            when wish.instance().equals(instance()) -> {
+                progressRounds.onWanted(wish);
+                marks.onProgressWanted(wish.clockMillis());
+            }
             case Message.Published word
             when word.instance().equals(instance()) ->
                 word.pending().forEach(taskContext.committer().outputs().inherited()::onPublished);
@@ -377,7 +383,11 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             case Request.MakeMend(Mend mend) -> new MendHandler(taskContext, ranges.values()).serve(mend, reply);
             case Request.CheckEnd check -> new EndHandler(taskContext, ranges).serve(check, reply);
             case Request.Cut cut -> cuts.serve(cut, reply);
-            case Request.Resume resume -> reply.accept(cuts.resume(resume));
+            case Request.ReachTurn reach -> commonTurn.serve(reach, reply);
+            case Request.Resume resume -> {
+                commonTurn.end(resume.attempt());
+                reply.accept(cuts.resume(resume));
+            }
             case Request.CopyParts copy -> reply.accept(partCopies.serve(copy));
             case Request.OfController _, Request.Rewrite _ -> RpcEndpoint.Handler.super.onRequest(request, reply);
         }
@@ -470,6 +480,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             onGranted.run();
         }
         cuts.onLeader(assignment.controller());
+        commonTurn.onLeader(assignment.controller());
         link.reportSoon();
         wake();
     }
@@ -510,6 +521,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
             taskContext.committer().commitNow();
         }
         cuts.takeDue();
+        commonTurn.answerIfDue();
         progressRounds.step();
         marks.sendIfDue();
         InputFetcher inputs = taskContext.inputs();
