@@ -32,6 +32,7 @@ All ran on one machine of 32 cores. Most of them shared it with other runs, at a
 | The same | Four of 518 planted bugs were not caught. | In two, the fix of FR5 hid the planted fault, and two tests did not meet their race. Three have new tests, and the fourth's test holds more records. |
 | The new `takesOneThatFollowsWithinMilliseconds`, while its timing was chosen | With the changes 10 or 15 ms apart, some rows were stale. | Two ranges race there, as in FR5's script. The test has 20 ms. At 30 ms it misses its planted bug. |
 | An outside test of the fixes, on 809701207 | FC1 to FC5 | FC1 is fixed. FC3 and FC4 are open, and FC2 and FC5 are part of HL2. |
+| All tests on 6f280e077 | `CommitContentsFuzzIT` | Jazzer could not attach to its JVM. Its socket in `/tmp` is named after a process id, which fuzzers in two namespaces probably shared. Its agent now loads at the start, and it passes with attaching switched off. |
 | RD2's script, four times | Twice it gave no verdict. Twice it missed changes, 119 and 68, with the first fix. | The second fix passes it. |
 | `ENDED_TWINS`, seed 27, on 70efaf292 and 0b9c8f581 | A later broadcast row | Later builds pass it only by their timing. Not traced; it is in the leads. |
 | Twins of `REKEY,PASS,JOIN_AS_OF,LOOKUP`, seeds 1, 2 and 22 | A missed change, as on 755f0dbef | Not traced; it is in the leads. |

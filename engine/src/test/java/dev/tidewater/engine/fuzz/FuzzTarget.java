@@ -9,6 +9,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -69,14 +72,14 @@ public abstract class FuzzTarget {
         }
     }
 
-    private List<String> command(Path directory, Path corpus, Path regressions) {
+    private List<String> command(Path directory, Path corpus, Path regressions) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx1g",
                 // In a short run, the optimising compiler only takes time from the fuzzer.
                 "-XX:TieredStopAtLevel=" + (SECONDS < 10 ? 1 : 4),
                 "-XX:+UseSerialGC",
-                "-XX:+EnableDynamicAgentLoading",
+                "-javaagent:" + writeAgent(directory),
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-cp",
@@ -96,6 +99,22 @@ public abstract class FuzzTarget {
             command.add(regressions.toString());
         }
         return command;
+    }
+
+    /**
+     * Jazzer would otherwise attach to its own JVM, through a socket in {@code /tmp} that is named after the process id. Fuzzers in two namespaces
+     * can have the same id.
+     */
+    private static Path writeAgent(Path directory) throws IOException {
+        Manifest manifest = new Manifest();
+        Attributes attributes = manifest.getMainAttributes();
+        attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        attributes.putValue("Premain-Class", "com.code_intelligence.jazzer.third_party.net.bytebuddy.agent.Installer");
+        attributes.putValue("Can-Redefine-Classes", "true");
+        attributes.putValue("Can-Retransform-Classes", "true");
+        Path jar = directory.resolve("agent.jar");
+        new JarOutputStream(Files.newOutputStream(jar), manifest).close();
+        return jar;
     }
 
     /** Leaves out libFuzzer's progress. The rest may quote an input, so it need not be UTF-8. */
