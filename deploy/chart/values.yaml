@@ -5,7 +5,7 @@
 image: ""
 
 # The job's config file, whose keys are the options of `tidewater controller` and `tidewater worker`. It needs `job`,
-# `bootstrap` and `store`. The chart sets addresses, directories, `disk-bytes` and `drain-timeout`.
+# `bootstrap` and `store`. The chart sets addresses, directories, `disk-bytes` and `drain-timeout`. Put each value under `param` in quotes.
 # With `controller.schedule` or `controller.autoscale`, a scaler sets the workers' replicas. With neither, `kubectl scale` does.
 config:
   set:

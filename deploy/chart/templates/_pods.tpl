@@ -4,34 +4,52 @@
 {{- if or $controller.schedule $controller.autoscale .Values.config.schedule .Values.config.autoscale }}true{{ end -}}
 {{- end }}
 
+{{/* One role's config file. It takes the chart's root and the role. What only the other role reads is left out. */}}
 {{- define "tidewater.config" -}}
+{{- $values := .root.Values -}}
 {{- $controllers := list -}}
-{{- range until (int .Values.controllers.replicas) -}}
-{{- $controllers = append $controllers (printf "%s-controller-%d:7000" $.Release.Name .) -}}
+{{- range until (int $values.controllers.replicas) -}}
+{{- $controllers = append $controllers (printf "%s-controller-%d:7000" $.root.Release.Name .) -}}
 {{- end -}}
 {{- $worker := dict
       "dir" "/var/cache/tidewater"
-      "disk-bytes" (printf "%dMiB" (div (mul .Values.workers.diskGiB 1024 9) 10))
-      "drain-timeout" (printf "%ds" (int .Values.workers.drainSeconds)) -}}
+      "disk-bytes" (printf "%dMiB" (div (mul $values.workers.diskGiB 1024 9) 10))
+      "drain-timeout" (printf "%ds" (int $values.workers.drainSeconds)) -}}
 {{- $shared := dict
       "kafka-config" "/etc/tidewater/kafka/client.properties"
       "secrets" "/etc/tidewater/secrets"
       "controllers" $controllers
       "listen" "0.0.0.0:7000"
       "http" "0.0.0.0:8000" -}}
-{{- $config := deepCopy .Values.config -}}
+{{- $config := deepCopy $values.config -}}
 {{- range $section := list $config ($config.worker | default dict) ($config.controller | default dict) -}}
 {{- range concat (keys $shared) (keys $worker) (list "use-all-workers") -}}
 {{- if hasKey $section . -}}
 {{- fail (printf "the chart sets '%s' itself, so take it out of config; values.yaml lists what you can change" .) -}}
 {{- end -}}
 {{- end -}}
+{{- include "tidewater.requireTextParameters" $section -}}
 {{- end -}}
 {{- $config = merge $config $shared (dict "worker" $worker) -}}
-{{- if not (include "tidewater.scalesItself" .) -}}
+{{- if not (include "tidewater.scalesItself" .root) -}}
 {{- $config = merge $config (dict "controller" (dict "use-all-workers" true)) -}}
 {{- end -}}
-{{- toYaml $config -}}
+{{- if eq .role "worker" -}}
+{{- toYaml (omit $config "controller" "schedule" "schedule-lead" "time-zone" "autoscale") -}}
+{{- else -}}
+{{- toYaml (omit $config "worker") -}}
+{{- end -}}
+{{- end }}
+
+{{/* Helm has turned NO into false and 1.10 into 1.1 before a template sees them, so what was written is lost. */}}
+{{- define "tidewater.requireTextParameters" -}}
+{{- if kindIs "map" .param -}}
+{{- range $name, $value := .param -}}
+{{- if not (kindIs "string" $value) -}}
+{{- fail (printf "put the value of the parameter '%s' in quotes; without them Helm reads it as %v" $name $value) -}}
+{{- end -}}
+{{- end -}}
+{{- end -}}
 {{- end }}
 
 {{- define "tidewater.podSecurity" -}}
@@ -66,8 +84,10 @@ tolerations: {{ toJson . }}
 {{- $name := .root.Release.Name -}}
 metadata:
   labels: { app: {{ $name }}, role: {{ .role }} }
-  # So that a changed setting rolls the pods.
-  annotations: { checksum/config: {{ include "tidewater.config" .root | sha256sum | quote }} }
+  annotations:
+    # The config file is part of the template, so a changed setting rolls the pods, and the old ones keep theirs.
+    tidewater/config: |
+      {{- include "tidewater.config" . | nindent 6 }}
 spec:
   serviceAccountName: {{ $name }}
   {{- include "tidewater.podSecurity" . | nindent 2 }}
@@ -117,7 +137,9 @@ volumeMounts:
 {{- define "tidewater.nodeVolumes" -}}
 volumes:
   - name: config
-    configMap: { name: {{ .Release.Name }}-config }
+    downwardAPI:
+      items:
+        - { path: tidewater.yaml, fieldRef: { fieldPath: "metadata.annotations['tidewater/config']" } }
   - name: secrets
     projected:
       defaultMode: 288 # 0440

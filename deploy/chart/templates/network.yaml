@@ -7,8 +7,9 @@
 {{- $port := regexFind "[0-9]+$" (regexFind ":[0-9]+$" (trim .)) | required (printf "config.bootstrap: '%s' is not like HOST:PORT" .) -}}
 {{- $ports = append $ports (int $port) -}}
 {{- end -}}
-{{- with regexFind "endpoint=https?://[^/&]+:[0-9]+" .Values.config.store -}}
-{{- $ports = append $ports (int (regexFind "[0-9]+$" .)) -}}
+{{- with regexFind "endpoint=https?://[^/&]+" .Values.config.store -}}
+{{- $implied := hasPrefix "endpoint=https" . | ternary "443" "80" -}}
+{{- $ports = append $ports (int (regexFind ":[0-9]+$" . | trimPrefix ":" | default $implied)) -}}
 {{- end -}}
 {{- range .Values.network.egressPorts -}}
 {{- $ports = append $ports (int .) -}}

@@ -8,11 +8,13 @@ import dev.tidewater.node.document.Status;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.security.Caller;
 import dev.tidewater.node.security.Secrets;
-import io.kubernetes.client.openapi.models.V1ConfigMap;
+import io.kubernetes.client.openapi.models.V1ConfigMapVolumeSource;
 import io.kubernetes.client.openapi.models.V1Container;
 import io.kubernetes.client.openapi.models.V1Deployment;
+import io.kubernetes.client.openapi.models.V1DownwardAPIVolumeFile;
 import io.kubernetes.client.openapi.models.V1NetworkPolicy;
 import io.kubernetes.client.openapi.models.V1PodSpec;
+import io.kubernetes.client.openapi.models.V1PodTemplateSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,10 +50,12 @@ class ChartIT {
         Manifests plain = Manifests.read();
         Manifests chart = render(EXAMPLE, FIXED_SIZE, "--set=image=tidewater");
 
-        assertThat(chart.worker().getSpec()).isEqualTo(plain.worker().getSpec());
-        assertThat(chart.controller().getSpec()).isEqualTo(plain.controller().getSpec());
+        assertThat(withAConfigMap(chart.worker())).isEqualTo(plain.worker().getSpec());
+        assertThat(withAConfigMap(chart.controller()))
+                .isEqualTo(plain.controller().getSpec());
         assertThat(chart.all(V1Deployment.class)).hasSize(1);
-        assertThat(configOf(chart)).contains("use-all-workers: true", "disk-bytes: 36864MiB");
+        assertThat(configOf(render(EXAMPLE, FIXED_SIZE).controller())).contains("use-all-workers: true");
+        assertThat(configOf(render(EXAMPLE, FIXED_SIZE).worker())).contains("disk-bytes: 36864MiB");
     }
 
     @Test
@@ -101,9 +105,13 @@ class ChartIT {
             helm("install", values, cluster.kubeconfig()).succeeds();
             Manifests chart = render(values);
             int httpPort = FreePorts.reserve();
-            String config =
-                    configOf(chart).replace(":7000", ":" + FreePorts.reserve()).replace(":8000", ":" + httpPort);
-            kubelet.put("metering-config", Map.of("tidewater.yaml", config));
+            int peerPort = FreePorts.reserve();
+            for (V1PodTemplateSpec pod : List.of(chart.controller(), chart.worker())) {
+                String config = configOf(pod).replace(":7000", ":" + peerPort).replace(":8000", ":" + httpPort);
+                String role = pod.getMetadata().getLabels().get("role");
+                kubelet.put(role, Map.of("tidewater.yaml", config));
+                mountConfigFrom(role, pod);
+            }
             kubelet.putSecrets(secrets);
             kafka.admitTheJob();
             String url = "https://" + Kubelet.address(1) + ":" + httpPort;
@@ -215,8 +223,30 @@ class ChartIT {
                         kafka.jobAddress(), s3.location(), now.minusHours(1), now.plusHours(6)));
     }
 
-    private static String configOf(Manifests chart) {
-        return chart.all(V1ConfigMap.class).getFirst().getData().get("tidewater.yaml");
+    /** What a kubelet would write into the pod's config file: the annotation that its volume names. */
+    static String configOf(V1PodTemplateSpec pod) {
+        V1DownwardAPIVolumeFile file = pod.getSpec()
+                .getVolumes()
+                .getFirst()
+                .getDownwardAPI()
+                .getItems()
+                .getFirst();
+        assertThat(file.getPath()).isEqualTo("tidewater.yaml");
+        String annotation = file.getFieldRef().getFieldPath().replaceFirst("metadata.annotations\\['(.*)']", "$1");
+        return pod.getMetadata().getAnnotations().get(annotation);
+    }
+
+    private static V1PodSpec withAConfigMap(V1PodTemplateSpec pod) {
+        mountConfigFrom("metering-config", pod);
+        return pod.getSpec();
+    }
+
+    private static void mountConfigFrom(String configMap, V1PodTemplateSpec pod) {
+        pod.getSpec()
+                .getVolumes()
+                .getFirst()
+                .downwardAPI(null)
+                .configMap(new V1ConfigMapVolumeSource().name(configMap));
     }
 
     private Manifests render(String... options) throws IOException {

@@ -2,8 +2,6 @@ package dev.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
-import io.kubernetes.client.openapi.models.V1ConfigMap;
 import io.kubernetes.client.openapi.models.V1NetworkPolicy;
 import io.kubernetes.client.openapi.models.V1PodTemplateSpec;
 import java.io.IOException;
@@ -30,9 +28,8 @@ class ChartValuesIT {
 
     @Test
     void soDoesOneWithoutQuotesUnlessItIsRefused() throws IOException {
-        Run run = template("param: {tariff: 1.10}", STORE);
-
-        KnownBug.expectFailure("PB5b", "tariff: 1.1\n", () -> assertKeptOrRefused(run, "1.10"));
+        assertKeptOrRefused(template("param: {tariff: 1.10}", STORE), "1.10");
+        assertKeptOrRefused(template("worker: {param: {tariff: NO}}", STORE), "NO");
     }
 
     @Test
@@ -42,33 +39,24 @@ class ChartValuesIT {
 
     @Test
     void norDoesAnother() throws IOException {
-        boolean isSame = workersWithAPeakAt("17:00").equals(workersWithAPeakAt("18:00"));
-
-        KnownBug.expectFailure(
-                "PB6b",
-                "pod template",
-                () -> assertThat(isSame)
-                        .as("whether the workers' pod template stays")
-                        .isTrue());
+        assertThat(workersWithAPeakAt("17:00")).isEqualTo(workersWithAPeakAt("18:00"));
     }
 
     @Test
+    void norDoesOneOutsideTheControllersSection() throws IOException {
+        assertThat(render("schedule: '17:00=32'", STORE).worker())
+                .isEqualTo(render("schedule: '18:00=32'", STORE).worker());
+    }
+
+    /** A pod's template is all that Kubernetes keeps of an earlier release. */
+    @Test
     void theOldPodsOfAnUpgradeKeepTheirConfig() throws IOException {
-        List<String> mounted = render("param: {length: 30m}", STORE).worker().getSpec().getVolumes().stream()
-                .filter(volume -> volume.getConfigMap() != null)
-                .map(volume -> volume.getConfigMap().getName())
-                .toList();
+        Manifests old = render("param: {length: 30m}", STORE);
 
-        List<V1ConfigMap> next = render("param: {misspelt: 30m}", STORE).all(V1ConfigMap.class);
-
-        KnownBug.expectFailure(
-                "PB7b",
-                "misspelt",
-                () -> assertThat(next)
-                        .filteredOn(
-                                config -> mounted.contains(config.getMetadata().getName()))
-                        .allSatisfy(config ->
-                                assertThat(config.getData().toString()).doesNotContain("misspelt")));
+        assertThat(List.of(old.worker(), old.controller())).allSatisfy(pod -> {
+            assertThat(ChartIT.configOf(pod)).contains("length: 30m");
+            assertThat(pod.getSpec().getVolumes()).allMatch(volume -> volume.getConfigMap() == null);
+        });
     }
 
     @Test
@@ -78,9 +66,7 @@ class ChartValuesIT {
 
     @Test
     void andForOneThatImpliesIt() throws IOException {
-        List<Integer> ports = portsOpenedFor("http://minio.storage.svc");
-
-        KnownBug.expectFailure("PB10b", "[80]", () -> assertThat(ports).contains(80));
+        assertThat(portsOpenedFor("http://minio.storage.svc")).contains(80);
     }
 
     private static void assertKeptOrRefused(Run run, String value) {

@@ -297,7 +297,8 @@ public final class Controller {
 
     private void waitBecause(String why) {
         if (offerer.isOffering()) {
-            waiting = Client.NOT_LEADING + ", and waits for the job to change to its graph";
+            waiting = Client.NOT_LEADING + ", and waits for the job to change to its graph"
+                    + (why.startsWith(Client.REFUSES) ? ", which " + Client.NEEDS_OLD_CODE : "");
             return;
         }
         if (why.startsWith(Client.REFUSES) && !waiting.endsWith(why)) {

@@ -30,15 +30,24 @@ final class DurableReplies {
 
     private long preparedPlan;
 
+    private long noticedPlan;
+    private long durablePlan;
+
     DurableReplies(LeaderContext context, StatusBuilder overview) {
         this.context = context;
         this.decisions = context.decisions();
         this.overview = overview;
+        this.durablePlan = context.state().plan().number();
         this.wakes = new WakeCheck(context);
     }
 
     void tick() {
         wakes.tick();
+        long plan = context.state().plan().number();
+        if (plan != noticedPlan) {
+            noticedPlan = plan;
+            decisions.whenDurable(() -> durablePlan = plan);
+        }
         if (!decisions.isSlow()) {
             late = null;
         } else if (preparing == 0) {
@@ -74,13 +83,28 @@ final class DurableReplies {
         }
     }
 
-    /** A dry run promises nothing, so it need not wait for decisions. It must still not come from a replaced leader. */
+    /** A dry run promises nothing, so it need not wait for decisions. It must still not come from a leader whose decisions may never count. */
     void preview(Response response, Consumer<Response> reply) {
-        if (wakes.mayHaveBeenReplaced()) {
-            whenDurable(response, reply);
-        } else {
+        if (mayAnswerAtOnce()) {
             reply.accept(response);
+        } else {
+            whenDurable(response, reply);
         }
+    }
+
+    /** A client replaces its routes with these, so they must not be those of a plan that could still be lost. */
+    void locate(Response owners, Consumer<Response> reply) {
+        if (context.state().plan().number() == durablePlan) {
+            reply.accept(owners);
+        } else if (decisions.isBacklogged()) {
+            reply.accept(declined());
+        } else {
+            whenDurable(owners, reply);
+        }
+    }
+
+    private Response declined() {
+        return new Response.Declined("the leading controller " + decisions.delay());
     }
 
     private boolean mayAnswerAtOnce() {
@@ -97,7 +121,7 @@ final class DurableReplies {
     /** Whoever cannot be answered in time is told what holds the answer up. */
     void whenDurable(Response response, Consumer<Response> reply) {
         Reply once = new Reply(reply);
-        Runnable decline = () -> once.send(new Response.Declined("the leading controller " + decisions.delay()));
+        Runnable decline = () -> once.send(declined());
         if (decisions.obstacle().isPresent()) {
             decline.run();
             return;

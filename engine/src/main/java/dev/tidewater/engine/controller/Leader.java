@@ -296,7 +296,7 @@ final class Leader implements RpcEndpoint.Handler {
     @Override
     public void onRequest(Request request, Consumer<Response> reply) {
         switch (request) {
-            case Request.Locate locate -> reply.accept(overview.locate(locate));
+            case Request.Locate locate -> replies.locate(overview.locate(locate), reply);
             case Request.OfSavepoints _
             when decisions.isBacklogged() ->
                 reply.accept(new Response.Declined("the leading controller " + decisions.delay()));

@@ -55,7 +55,9 @@ final class OwnCode {
                         + ". Start it with the job's jars and parameters"
                         + (state.provenance().latestBuild().isEmpty()
                                 ? ". The job has never run, so if it was created with the wrong code, give all nodes a new --name instead"
-                                : ". If the job is to have this graph, give this controller and new workers --graph-version "
+                                : ". If the job is to have this graph, its old code must lead the change."
+                                        + " So start that first, and then run 'tidewater upgrade' on a local cluster,"
+                                        + " or else give this controller and new workers --graph-version "
                                         + (state.layout().graphVersion() + 1)));
     }
 

@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * When the records of one partition were first known to be there. It gives the age of a range's oldest unanswered event without
- * the record's timestamp, which a backfill or a sender's wrong clock makes useless. An age is never too high.
+ * the record's timestamp, which a backfill or a sender's wrong clock makes useless.
  */
 public final class ArrivalTimes {
     private static final int MAX_SIGHTINGS = 128;
@@ -16,25 +16,32 @@ public final class ArrivalTimes {
     /** Both fields rise from first to last. */
     private final Deque<Sighting> sightings = new ArrayDeque<>();
 
-    /** Notes that the partition ends at this offset now. An end that goes back belongs to a log that was replaced or cut. */
-    public void onEnd(long endOffset, long nowNanos) {
+    /** Notes that the records up to this offset have been waiting since then. An end that goes back belongs to a log that was replaced or cut. */
+    public void onEnd(long endOffset, long sinceNanos) {
         while (!sightings.isEmpty() && sightings.getLast().endOffset() > endOffset) {
             sightings.removeLast();
         }
         if (sightings.isEmpty() || sightings.getLast().endOffset() < endOffset) {
-            sightings.add(new Sighting(endOffset, nowNanos));
+            long nanos = sightings.isEmpty()
+                    ? sinceNanos
+                    : Math.max(sinceNanos, sightings.getLast().nanos());
+            sightings.add(new Sighting(endOffset, nanos));
         }
         if (sightings.size() > MAX_SIGHTINGS) {
-            thin(nowNanos);
+            thin(sightings.getLast().nanos());
         }
     }
 
     /** How long the record at this offset has been waiting, or 0 if there is none. Earlier records are forgotten. */
     public long ageNanos(long offset, long nowNanos) {
+        forgetBefore(offset);
+        return sightings.isEmpty() ? 0 : nowNanos - sightings.getFirst().nanos();
+    }
+
+    public void forgetBefore(long offset) {
         while (!sightings.isEmpty() && sightings.getFirst().endOffset() <= offset) {
             sightings.removeFirst();
         }
-        return sightings.isEmpty() ? 0 : nowNanos - sightings.getFirst().nanos();
     }
 
     public ArrivalTimes copy() {

@@ -114,6 +114,12 @@ public enum Feature {
     /** A new owner asks for the briefs of the keys that its input names. An older build would drop that request. */
     BRIEFS_ON_DEMAND(4),
 
+    /** An old owner says if it gave a range up while it still waited for the saved working set. */
+    PENDING_SAVED_SETS(4),
+
+    /** A leader whose log takes no writes says so with its routes, so that clients look for its successor. */
+    DOUBTFUL_ROUTES(4),
+
     /** Workers answer scans of a state. An older build would not know the request. */
     SCANS(3),
 

@@ -1,6 +1,7 @@
 package dev.tidewater.engine.protocol;
 
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Stage;
 import dev.tidewater.api.spi.KeySpelling;
 import dev.tidewater.engine.keyspace.Epoch;
 import dev.tidewater.engine.keyspace.PartitionHistory;
@@ -240,6 +241,14 @@ public record JobTopology(
                 .filter(stage -> job.stages().get(stage).view() != null)
                 .findFirst()
                 .orElse(0);
+    }
+
+    /** For each stage, the numbers of those that send to it. */
+    public static List<List<Integer>> sendersByStage(Job job) {
+        List<Stage<?, ?>> stages = job.stages();
+        return stages.stream()
+                .map(stage -> job.sendersTo(stage).stream().map(stages::indexOf).toList())
+                .toList();
     }
 
     /** The stage of this name; for the empty name, the one that answers. */

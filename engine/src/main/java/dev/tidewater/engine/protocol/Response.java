@@ -35,12 +35,14 @@ public sealed interface Response {
      * There is no more when {@code nextPosition} is negative.
      *
      * @param lacksKeys whether owners before the sender may have keys in memory that it has not
+     * @param lacksSavedSet whether the sender needed the saved working set, and gave the range up before it had it
      */
     @Case(4)
     record WorkingSet(
             @Field(3) List<PackedKey> packedKeys,
             @Field(2) int nextPosition,
-            @Field(value = 310, optional = true) boolean lacksKeys)
+            @Field(value = 310, optional = true) boolean lacksKeys,
+            @Field(value = 1391, optional = true) boolean lacksSavedSet)
             implements Response {}
 
     /** @param leavesInMillis when the sender exits, if it has been told to; only a hint */
@@ -64,6 +66,7 @@ public sealed interface Response {
     @Case(1201)
     record AtEnd(@Field(1) long watermark) implements Response {}
 
+    /** @param mayBeDeposed whether the sender has been unable to write to the control log for so long that another may lead */
     @Case(8)
     record Owners(
             @Field(1) String instance,
@@ -72,7 +75,8 @@ public sealed interface Response {
             @Field(4) List<Grant.Source> owners,
             @Field(350) Optional<AllOwners> all,
             @Field(value = 1095, optional = true) boolean hasCanonicalKeys,
-            @Field(value = 1060, optional = true) boolean answersScans)
+            @Field(value = 1060, optional = true) boolean answersScans,
+            @Field(value = 1390, optional = true) boolean mayBeDeposed)
             implements Response {}
 
     /** The owners of all a stage's ranges, as of a plan. */

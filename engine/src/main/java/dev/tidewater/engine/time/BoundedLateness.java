@@ -96,6 +96,11 @@ public final class BoundedLateness implements WatermarkRule {
     private long quietSinceNanos;
     private boolean interrupted;
     private long interruptedNanos;
+
+    /** How long the partition has been quiet and in reach since senders were first awaited, as of the last empty read. */
+    private long awaitedNanos;
+
+    private long lastEmptyNanos;
     private long doubtfulInARow;
 
     /** Null unless the job is to end. */
@@ -159,6 +164,7 @@ public final class BoundedLateness implements WatermarkRule {
     @Override
     public long after(Records records, int index) {
         quiet = false;
+        awaitedNanos = 0;
         if (timestamps.isPaused(records, index)) {
             return HOLD;
         }
@@ -239,9 +245,11 @@ public final class BoundedLateness implements WatermarkRule {
             inheritedWatermark = NONE;
         }
         Duration timeout = time.idleTimeout();
+        interrupted &= answeredNanos - interruptedNanos < reconnectNanos;
+        awaitedNanos = interrupted ? awaitedNanos + (quiet ? answeredNanos - lastEmptyNanos : 0) : 0;
+        lastEmptyNanos = answeredNanos;
         quietSinceNanos = quiet ? quietSinceNanos : answeredNanos;
         quiet = true;
-        interrupted &= answeredNanos - interruptedNanos < reconnectNanos;
         return timeout == null || interrupted || answeredNanos - quietSinceNanos < TimeUnit.NANOSECONDS.convert(timeout)
                 ? NONE
                 : behind(askedMillis - Math.floorMod(askedMillis, IDLE_STEP_MILLIS));
@@ -295,7 +303,8 @@ public final class BoundedLateness implements WatermarkRule {
         Optional<Problem> held = timestamps
                 .problem()
                 .or(() -> future.problem(topic))
-                .or(() -> leaps == null ? Optional.empty() : leaps.problem(topic));
+                .or(() -> leaps == null ? Optional.empty() : leaps.problem(topic))
+                .or(() -> prolongedWait(topic));
         if (held.isPresent() || doubtfulInARow < MANY_DOUBTFUL) {
             return held;
         }
@@ -304,6 +313,17 @@ public final class BoundedLateness implements WatermarkRule {
                 "event time waits, since the latest events are all more than a minute ahead of their Kafka"
                         + " records' timestamps. Mend the senders' clocks, or if such times are right, upgrade the job with"
                         + " allowingFutureTimes()"));
+    }
+
+    /** The wait after one outage is no problem, since it ends by itself. */
+    private Optional<Problem> prolongedWait(String topic) {
+        return time.idleTimeout() == null || awaitedNanos <= reconnectNanos
+                ? Optional.empty()
+                : Optional.of(TimeProblem.IDLENESS_UNCONFIRMED.of(
+                        topic,
+                        ("its input seems idle, but event time waits until Kafka has been well for %d s, in which senders"
+                                        + " can come back. It keeps failing or stalling sooner, so check the brokers")
+                                .formatted(TimeUnit.NANOSECONDS.toSeconds(reconnectNanos))));
     }
 
     private boolean isLeap(long millis) {

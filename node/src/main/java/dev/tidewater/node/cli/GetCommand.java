@@ -64,7 +64,10 @@ final class GetCommand implements Runnable {
         if (state == null && showsVersions) {
             throw new ProblemException("a view has no version; name the state with --state");
         }
-        System.out.writeBytes(keys.size() == 1 && state == null && stage == null ? view(keys.getFirst()) : results());
+        System.out.writeBytes(
+                keys.size() == 1 && state == null && stage == null
+                        ? view(keys.getFirst())
+                        : TerminalSafeJson.of(results()));
         System.out.println();
     }
 

@@ -13,7 +13,7 @@ final class Output {
     private boolean json;
 
     static void printJson(Record document) {
-        System.out.writeBytes(Json.writeIndented(document));
+        System.out.writeBytes(TerminalSafeJson.of(Json.writeIndented(document)));
         System.out.println();
     }
 

@@ -5,12 +5,14 @@ import dev.tidewater.node.document.Outcome;
 import dev.tidewater.node.document.Planned;
 import dev.tidewater.node.document.Preview;
 import dev.tidewater.node.document.Status;
+import dev.tidewater.node.problem.ProblemException;
 import dev.tidewater.node.remote.Poll;
 import dev.tidewater.node.remote.RemoteJob;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -35,7 +37,7 @@ final class Planning {
     @Option(
             names = "--wait",
             description = "Shows progress until the last byte has moved and released workers have exited,"
-                    + " or a later plan has replaced this one.")
+                    + " also through any later plans.")
     private boolean wait;
 
     @Option(names = "--timeout", paramLabel = "DURATION", description = "How long to --wait. Default: for ever.")
@@ -44,7 +46,12 @@ final class Planning {
     @Mixin
     private Output output;
 
-    void carryOut(Target target, Function<RemoteJob, Preview> preview, Function<RemoteJob, Planned> command) {
+    /** @param size the number of workers that the command asks for, if it does */
+    void carryOut(
+            Target target,
+            OptionalInt size,
+            Function<RemoteJob, Preview> preview,
+            Function<RemoteJob, Planned> command) {
         RemoteJob job = target.job();
         Status before = job.status(BEFORE_COMMAND);
         if (dryRun) {
@@ -61,10 +68,9 @@ final class Planning {
                         Words.count(planned.movedRanges(), "range"),
                         Words.bytes(planned.movedBytes()),
                         shortfall(planned.missingWorkers(), "it grows as more become ready"));
-        Optional<JobStatus.Plan> last = wait ? Optional.of(follow(job, planned.plan())) : Optional.empty();
+        Optional<JobStatus.Plan> last = wait ? Optional.of(follow(job, planned.plan(), size)) : Optional.empty();
         Optional<JobStatus.Plan> replacement = last.filter(plan -> plan.number() > planned.plan());
-        boolean finished = wait && replacement.isEmpty();
-        if (finished) {
+        if (wait) {
             target.local().ifPresent(cluster -> cluster.awaitExits(before, job));
         }
         Outcome outcome = new Outcome(
@@ -72,20 +78,24 @@ final class Planning {
                 planned.movedRanges(),
                 planned.movedBytes(),
                 planned.missingWorkers(),
-                finished,
+                wait,
                 replacement.map(JobStatus.Plan::number),
                 (System.nanoTime() - startNanos) / 1_000_000);
         output.print(
                 outcome,
-                () -> finished
-                        ? String.format(
-                                Locale.ROOT, "Plan %d finished in %.1f s.%n", outcome.plan(), outcome.millis() / 1e3)
-                        : replacement
-                                .map(plan -> "Plan %d (%s) has replaced it.%n".formatted(plan.number(), plan.reason()))
-                                .orElse(""));
+                () -> last.map(plan -> String.format(
+                                Locale.ROOT,
+                                "%sPlan %d finished in %.1f s.%n",
+                                replacement.isEmpty()
+                                        ? ""
+                                        : "Plan %d (%s) has carried it on.%n".formatted(plan.number(), plan.reason()),
+                                plan.number(),
+                                outcome.millis() / 1e3))
+                        .orElse(""));
     }
 
-    private JobStatus.Plan follow(RemoteJob job, long number) {
+    /** A later plan, such as a failover's, inherits whatever was still on its way, so only its end shows that all has landed. */
+    private JobStatus.Plan follow(RemoteJob job, long number, OptionalInt size) {
         Set<String> problemsShown = new HashSet<>();
         Progress progress = new Progress();
         Poll poll = new Poll(timeout);
@@ -94,7 +104,15 @@ final class Planning {
                 Status status = job.status(timeout.compareTo(DURING_PLAN) < 0 ? timeout : DURING_PLAN);
                 status.problems().stream().filter(problemsShown::add).forEach(problem -> line.keep("  ! " + problem));
                 JobStatus.Plan plan = status.plan();
-                if (plan.number() > number || (plan.number() == number && plan.finished())) {
+                if (plan.number() > number && status.wantedWorkers() != size.orElse(status.wantedWorkers())) {
+                    throw new ProblemException("plan %d has been overruled: since plan %d (%s), the job wants %s"
+                            .formatted(
+                                    number,
+                                    plan.number(),
+                                    plan.reason(),
+                                    Words.count(status.wantedWorkers(), "worker")));
+                }
+                if (plan.number() >= number && plan.finished()) {
                     return plan;
                 }
                 line.show(progress.describe(plan, System.nanoTime(), line.isOnTerminal()));

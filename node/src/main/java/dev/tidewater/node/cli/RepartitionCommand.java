@@ -3,6 +3,7 @@ package dev.tidewater.node.cli;
 import dev.tidewater.node.document.Repartition;
 import dev.tidewater.node.problem.ProblemException;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -39,6 +40,7 @@ final class RepartitionCommand implements Runnable {
         } catch (IllegalArgumentException e) {
             throw new ProblemException(String.valueOf(e.getMessage()), e);
         }
-        planning.carryOut(target, job -> job.previewRepartition(request), job -> job.repartition(request));
+        planning.carryOut(
+                target, OptionalInt.empty(), job -> job.previewRepartition(request), job -> job.repartition(request));
     }
 }

@@ -1,6 +1,7 @@
 package dev.tidewater.node.cli;
 
 import dev.tidewater.node.problem.ProblemException;
+import java.util.OptionalInt;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +35,7 @@ final class RescaleCommand implements Runnable {
         }
         planning.carryOut(
                 target,
+                OptionalInt.of(workers),
                 job -> job.previewRescale(workers),
                 job -> target.local()
                         .map(cluster -> cluster.rescale(workers, job))

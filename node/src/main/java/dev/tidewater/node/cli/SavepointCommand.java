@@ -17,9 +17,6 @@ import dev.tidewater.node.setup.Inheritance;
 import dev.tidewater.node.setup.Jobs;
 import dev.tidewater.node.state.Excerpt;
 import dev.tidewater.node.state.StoredSavepoints;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -339,8 +336,7 @@ final class SavepointCommand {
             @Mixin CodeOptions code) {
         SavepointId checked = JobOptions.savepointId(id);
         Optional<StoredSavepoints> stored = where.stored();
-        // Unlike System.out, this says when its reader has gone or its disk is full.
-        try (OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out))) {
+        try (OutputStream out = TerminalSafeJson.standardOutput()) {
             if (stored.isPresent()) {
                 Optional<Job> codecs = Optional.of(code.toChoice(Optional.empty(), Inheritance.NONE))
                         .filter(choice ->

@@ -7,9 +7,6 @@ import dev.tidewater.node.remote.Query;
 import dev.tidewater.node.remote.RemoteJob;
 import dev.tidewater.node.remote.UnavailableException;
 import dev.tidewater.node.state.ScanLines;
-import java.io.BufferedOutputStream;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -55,8 +52,7 @@ final class ScanCommand implements Runnable {
     @Override
     public void run() {
         RemoteJob job = target.job();
-        // Unlike System.out, this says when its reader has gone or its disk is full.
-        try (OutputStream out = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out))) {
+        try (OutputStream out = TerminalSafeJson.standardOutput()) {
             Optional<String> next = Optional.ofNullable(cursor);
             do {
                 next = ScanLines.write(pageAt(job, next), out);

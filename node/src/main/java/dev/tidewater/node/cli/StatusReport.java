@@ -106,7 +106,7 @@ final class StatusReport {
 
     private static String workingSets(Status status) {
         long ranges = status.workers().stream()
-                .mapToLong(worker -> worker.counters().rangesLackingWorkingSet())
+                .mapToLong(worker -> worker.counters().rangesLackingWorkingSet().orElse(0L))
                 .sum();
         return ranges == 0
                 ? ""

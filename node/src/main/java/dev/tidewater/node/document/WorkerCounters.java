@@ -1,8 +1,9 @@
 package dev.tidewater.node.document;
 
 import dev.tidewater.engine.protocol.Counters;
+import java.util.Optional;
 
-/** A worker's {@link Counters} in the status. Scripts read them as a map of numbers, so every one is a number. */
+/** A worker's {@link Counters} in the status. Scripts read them as a map of numbers, so a node gives a number for each. Those that an older node lacks are optional. */
 public record WorkerCounters(
         long events,
         long deadLetters,
@@ -19,8 +20,8 @@ public record WorkerCounters(
         long cacheBytes,
         long diskCapacityBytes,
         long storeOnlyBytes,
-        long rangesLackingWorkingSet,
-        long unsavedKeys,
+        Optional<Long> rangesLackingWorkingSet,
+        Optional<Long> unsavedKeys,
         long lateEvents) {
     static WorkerCounters of(Counters counters) {
         return new WorkerCounters(
@@ -39,8 +40,8 @@ public record WorkerCounters(
                 counters.cacheBytes(),
                 counters.diskCapacityBytes(),
                 counters.storeOnlyBytes(),
-                counters.rangesLackingWorkingSet(),
-                counters.unsavedKeys(),
+                Optional.of(counters.rangesLackingWorkingSet()),
+                Optional.of(counters.unsavedKeys()),
                 counters.late().stream().mapToLong(Counters.Late::events).sum());
     }
 }

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -27,6 +28,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -53,7 +58,9 @@ public final class WorkerDeployment {
         String namespace = "/namespaces/" + escaped(fromAccount("namespace"));
         this.deploymentPath = "/apis/apps/v1" + namespace + "/deployments/" + escaped(name);
         this.podsPath = "/api/v1" + namespace + "/pods";
+        // With HTTP/2, a connection that has gone silent would stay in use after its requests have timed out.
         this.http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
                 .sslContext(trust())
                 .connectTimeout(TIMEOUT)
                 .build();
@@ -136,9 +143,8 @@ public final class WorkerDeployment {
 
     private Object send(HttpRequest.Builder request) {
         try {
-            // The kubelet renews the token.
-            request.header("Authorization", "Bearer " + fromAccount("token")).timeout(TIMEOUT);
-            HttpResponse<byte[]> response = http.send(request.build(), BodyHandlers.ofByteArray());
+            HttpResponse<byte[]> response = exchange(
+                    request.header("Authorization", "Bearer " + token()).build());
             Map<String, Object> body = JSON.std.mapFrom(response.body());
             int code = response.statusCode();
             if (code == HTTP_OK) {
@@ -159,6 +165,29 @@ public final class WorkerDeployment {
             Thread.currentThread().interrupt();
             throw new ProblemException("interrupted while waiting for Kubernetes", e);
         }
+    }
+
+    /** A request's own timeout would end with the headers, and a connection can also go silent after those. */
+    private HttpResponse<byte[]> exchange(HttpRequest request) throws IOException, InterruptedException {
+        CompletableFuture<HttpResponse<byte[]>> response = http.sendAsync(request, BodyHandlers.ofByteArray());
+        try {
+            return response.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause());
+        } catch (TimeoutException e) {
+            throw new HttpTimeoutException("request timed out");
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    /** The kubelet renews it. The client would print one that is no valid header. */
+    private String token() {
+        String token = fromAccount("token");
+        if (!token.matches("\\p{Graph}+")) {
+            throw new ProblemException(account.resolve("token") + " must hold one token, on one line");
+        }
+        return token;
     }
 
     private SSLContext trust() {

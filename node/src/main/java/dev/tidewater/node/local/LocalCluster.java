@@ -302,6 +302,9 @@ public final class LocalCluster {
                 if (obstacle.contains(Client.REFUSES)) {
                     throw new ProblemException(obstacle, e);
                 }
+                if (obstacle.contains(Client.NEEDS_OLD_CODE)) {
+                    throw new ProblemException(obstacle + ". Start that code, and then run 'tidewater upgrade'", e);
+                }
                 if (obstacle.contains(Client.MOVES_STATE)) {
                     long alive = starter.record().alive().stream()
                             .filter(member -> member.is(Member.WORKER))

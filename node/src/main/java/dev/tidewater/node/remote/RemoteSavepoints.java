@@ -7,10 +7,12 @@ import dev.tidewater.engine.controller.savepoints.SavepointTaker;
 import dev.tidewater.node.document.Json;
 import dev.tidewater.node.document.SavepointInfo;
 import dev.tidewater.node.problem.ProblemException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -19,6 +21,7 @@ import java.util.regex.Pattern;
 /** A running job's savepoints, over HTTP. */
 public final class RemoteSavepoints {
     private static final Pattern LAST_LINE = Pattern.compile("\n\\{\"type\":\"end\",\"cells\":[0-9]+}\n\\z");
+    private static final byte[] START_OF_A_WHOLE_EXPORT = "{\"type\":\"savepoint\"".getBytes(UTF_8);
     private static final int TAIL_BYTES = 64;
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(30);
 
@@ -83,7 +86,10 @@ public final class RemoteSavepoints {
         // Also finds a node that answers.
         find(id);
         String tail = "";
-        try (InputStream in = job.open("/v1/exports/" + id + excerpt)) {
+        try (InputStream in = new BufferedInputStream(job.open("/v1/exports/" + id + excerpt))) {
+            if (!excerpt.toString().isEmpty()) {
+                requireAnExcerpt(in);
+            }
             byte[] buffer = new byte[1 << 16];
             for (int length = in.read(buffer); length >= 0; length = in.read(buffer)) {
                 out.write(buffer, 0, length);
@@ -94,5 +100,15 @@ public final class RemoteSavepoints {
         if (!LAST_LINE.matcher(tail).find()) {
             throw new ProblemException("the export was cut short; the node's log says why");
         }
+    }
+
+    /** A node ignores a parameter that it does not know. */
+    private static void requireAnExcerpt(InputStream in) throws IOException {
+        in.mark(START_OF_A_WHOLE_EXPORT.length);
+        if (Arrays.equals(in.readNBytes(START_OF_A_WHOLE_EXPORT.length), START_OF_A_WHOLE_EXPORT)) {
+            throw new ProblemException(
+                    "this node's build exports only whole savepoints; leave out --stage and --state, or give --store");
+        }
+        in.reset();
     }
 }

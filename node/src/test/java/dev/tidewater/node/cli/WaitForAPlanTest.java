@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.Address;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.node.document.Json;
@@ -36,15 +35,21 @@ class WaitForAPlanTest {
     void alsoIfALateWorkerCausesAnotherPlan() throws IOException {
         boolean claims = claimsSuccessInMidMove(ORDERED + 1);
 
-        KnownBug.expectFailure(
-                "CN1",
-                "in mid-move",
-                () -> assertThat(claims)
-                        .as("whether it exits with 0 in mid-move")
-                        .isFalse());
+        assertThat(claims).as("whether it exits with 0 in mid-move").isFalse();
+    }
+
+    @Test
+    void itFailsIfAnotherOrderHasChangedTheSize() throws IOException {
+        assertThat(exitCodeOfARescaleTo(5, ORDERED + 1)).isEqualTo(Exit.FAILED.code());
     }
 
     private boolean claimsSuccessInMidMove(long lastPlan) throws IOException {
+        assertThat(exitCodeOfARescaleTo(4, lastPlan)).isZero();
+        return plans.size() > 1;
+    }
+
+    /** The job always says that it wants four workers. */
+    private int exitCodeOfARescaleTo(int workers, long lastPlan) throws IOException {
         plans.addAll(List.of(
                 plan(ORDERED - 1, true),
                 plan(ORDERED, false),
@@ -60,12 +65,12 @@ class WaitForAPlanTest {
         try {
             int code = Commands.execute(
                     "rescale",
-                    "4",
+                    String.valueOf(workers),
                     "--wait",
                     "--url",
                     "http://127.0.0.1:" + node.getAddress().getPort());
             assertThat(plans).as("the statuses that were not asked for").hasSizeLessThan(3);
-            return code == 0 && plans.size() > 1;
+            return code;
         } finally {
             node.stop(0);
         }

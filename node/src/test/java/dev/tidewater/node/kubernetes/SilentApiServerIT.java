@@ -1,5 +1,6 @@
 package dev.tidewater.node.kubernetes;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -7,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 import dev.tidewater.adapters.tls.Authority;
 import dev.tidewater.adapters.tls.Identity;
 import dev.tidewater.adapters.tls.Pem;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.node.remote.UnavailableException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,6 +34,9 @@ class SilentApiServerIT {
 
     private final List<Socket> connections = new CopyOnWriteArrayList<>();
 
+    /** All that it answers in HTTP/1.1. */
+    private volatile byte[] greeting = {};
+
     @TempDir
     Path account;
 
@@ -46,15 +49,35 @@ class SilentApiServerIT {
     void alsoIfTheServerSpeaksHttp2() throws Exception {
         int used = connectionsForTwoRequests("h2", "http/1.1");
 
-        KnownBug.expectFailure("PB4b", "but was: 1", () -> assertThat(used).isEqualTo(2));
+        assertThat(used).isEqualTo(2);
     }
 
-    private int connectionsForTwoRequests(String... protocols) throws Exception {
+    @Test
+    void alsoIfItGoesSilentInTheMiddleOfAnAnswer() throws Exception {
+        greeting = "HTTP/1.1 200 OK\r\nContent-Length: 100\r\n\r\n{".getBytes(US_ASCII);
+
+        assertThat(connectionsForTwoRequests("http/1.1")).isEqualTo(2);
+    }
+
+    @Test
+    void aTokenOfTwoLinesIsRefusedAndNotPrinted() throws Exception {
+        fillAccount("first\nsecond");
+        WorkerDeployment deployment = new WorkerDeployment(URI.create("https://localhost:1"), account, "workers");
+
+        assertThatThrownBy(deployment::read).hasMessageContaining("one line").hasMessageNotContaining("second");
+    }
+
+    private Identity fillAccount(String token) throws Exception {
         Instant expiry = Instant.now().plus(Duration.ofDays(1));
         Identity identity = new Authority(expiry).issue(List.of("localhost"), expiry);
         Files.writeString(account.resolve("ca.crt"), Pem.of(identity.authorities()));
-        Files.writeString(account.resolve("token"), "dummy");
+        Files.writeString(account.resolve("token"), token);
         Files.writeString(account.resolve("namespace"), "dummy");
+        return identity;
+    }
+
+    private int connectionsForTwoRequests(String... protocols) throws Exception {
+        Identity identity = fillAccount("dummy");
         SSLContext tls = SSLContext.getInstance("TLS");
         tls.init(identity.keyManagers(), null, null);
         try (SSLServerSocket server = (SSLServerSocket)
@@ -88,6 +111,8 @@ class SilentApiServerIT {
                 connection.startHandshake();
                 if ("h2".equals(connection.getApplicationProtocol())) {
                     connection.getOutputStream().write(SETTINGS);
+                } else if (connection.getInputStream().read() >= 0) {
+                    connection.getOutputStream().write(greeting);
                 }
             }
         } catch (IOException closed) {

@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static dev.tidewater.verify.sim.world.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.protocol.JobStatus;
@@ -41,12 +40,7 @@ class FailoverInAShrinkTest extends StagedMaps {
     void alsoIfASpareHadTheRangesForAMoment() {
         long users = remainingWorkersThatUseASavedSet(true);
 
-        KnownBug.expectFailure(
-                "CN2",
-                "use a saved",
-                () -> assertThat(users)
-                        .as("workers that use a saved working set")
-                        .isPositive());
+        assertThat(users).as("workers that use a saved working set").isPositive();
     }
 
     private long remainingWorkersThatUseASavedSet(boolean hasASpare) {

@@ -53,7 +53,7 @@ class MisleadingControlTest {
     void alsoIfTheScheduleOrdersIt() {
         int fewest = fewestMachinesWantedAroundTheEntry(false);
 
-        KnownBug.expectFailure("CN3", "but was: 1", () -> assertThat(fewest).isEqualTo(4));
+        assertThat(fewest).isEqualTo(4);
     }
 
     @Test
@@ -66,10 +66,7 @@ class MisleadingControlTest {
         long failed = failedReadsAfterAMove(
                 (job, leader) -> job.world.weather().cut(Set.of(leader.host()), Set.of(Weather.KAFKA)));
 
-        KnownBug.expectFailure(
-                "CN4",
-                "failed reads",
-                () -> assertThat(failed).as("failed reads").isZero());
+        assertThat(failed).as("failed reads").isZero();
     }
 
     @Test
@@ -81,22 +78,29 @@ class MisleadingControlTest {
     void alsoIfAWorkerThatWasToStayDiesInIt() {
         int workers = workersAfterAShrinkToTwo(true);
 
-        KnownBug.expectFailure("CN5", "but was: 1", () -> assertThat(workers).isEqualTo(2));
+        assertThat(workers).isEqualTo(2);
     }
 
     @Test
     void anOldBacklogIsUnhealthyUntilItIsDone() {
-        assertThat(healthyLooksInAnOldBacklog(false)).isZero();
+        assertThat(healthyLooksInAnOldBacklog(false, _ -> {})).isZero();
     }
 
     @Test
     void alsoBehindAKeyBy() {
-        long looks = healthyLooksInAnOldBacklog(true);
+        long looks = healthyLooksInAnOldBacklog(true, _ -> {});
 
-        KnownBug.expectFailure(
-                "RD5",
-                "healthy statuses",
-                () -> assertThat(looks).as("healthy statuses").isZero());
+        assertThat(looks).as("healthy statuses").isZero();
+    }
+
+    @Test
+    void alsoUnderANewLeader() {
+        Consumer<StagedResults> replaceTheLeader = job -> {
+            job.pass(3);
+            job.cluster.machineAt(job.status().controller()).orElseThrow().kill();
+        };
+
+        assertThat(healthyLooksInAnOldBacklog(false, replaceTheLeader)).isZero();
     }
 
     @Test
@@ -210,7 +214,7 @@ class MisleadingControlTest {
     }
 
     /** The backlog is half a minute old when the worker is back, and takes it 18 s. */
-    private static long healthyLooksInAnOldBacklog(boolean isBehindAKeyBy) {
+    private static long healthyLooksInAnOldBacklog(boolean isBehindAKeyBy, Consumer<StagedResults> atItsStart) {
         Processors processors = new Processors();
         Pipeline pipeline = new Pipeline();
         Flow<String, String> events = StagedLookups.events(pipeline);
@@ -224,6 +228,7 @@ class MisleadingControlTest {
         StagedResults.keys(3_000).forEach(key -> job.write(INPUT, key, key));
         job.pass(30);
         job.cluster.workers().forEach(job.cluster::boot);
+        atItsStart.accept(job);
         long healthy = 0;
         for (int look = 0; look < 40; look++) {
             job.pass(1);

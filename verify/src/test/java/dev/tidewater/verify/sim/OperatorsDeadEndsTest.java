@@ -78,10 +78,7 @@ class OperatorsDeadEndsTest {
         });
 
         assertThat(refusals).isNotEmpty();
-        KnownBug.expectFailure(
-                "UW5",
-                "--graph-version 2",
-                () -> assertThat(refusals.getFirst()).contains("upgrade"));
+        assertThat(refusals.getFirst()).contains("upgrade");
     }
 
     @Test

@@ -44,17 +44,13 @@ class TimeThatPassesInAFaultTest {
         assertThat(afterStalls(1).results()).hasSize(1);
     }
 
-    /** The wait may be right, since a sender may have been kept out by each stall. */
+    /** The wait is right, since a sender may have been kept out by each stall. */
     @Test
-    void ifStallsRecurItClosesOrTheStatusSaysWhy() {
+    void ifStallsRecurItStaysOpenAndTheStatusSaysWhy() {
         StagedResults job = afterStalls(5);
 
-        KnownBug.expectFailure(
-                "KB8",
-                "an open window",
-                () -> assertThat(job.results().isEmpty() && job.problems().isEmpty())
-                        .as("whether a healthy job has an open window")
-                        .isFalse());
+        assertThat(job.results()).isEmpty();
+        assertThat(job.problems().toString()).contains("event time waits until Kafka has been well");
     }
 
     private static List<String> ordersAfterARepeat(BiConsumer<StagedResults, Runnable> during) {

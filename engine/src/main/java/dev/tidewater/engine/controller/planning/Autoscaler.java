@@ -1,6 +1,5 @@
 package dev.tidewater.engine.controller.planning;
 
-import dev.tidewater.api.Stage;
 import dev.tidewater.engine.controller.autoscale.HotSpots;
 import dev.tidewater.engine.controller.autoscale.LoadPolicy;
 import dev.tidewater.engine.controller.autoscale.Overloads;
@@ -18,6 +17,7 @@ import dev.tidewater.engine.keyspace.Range;
 import dev.tidewater.engine.keyspace.Term;
 import dev.tidewater.engine.protocol.JobStatus;
 import dev.tidewater.engine.protocol.JobStatus.Role;
+import dev.tidewater.engine.protocol.JobTopology;
 import dev.tidewater.engine.protocol.Readiness;
 import java.time.Duration;
 import java.util.Comparator;
@@ -77,7 +77,11 @@ final class Autoscaler {
                 .filter(member ->
                         heartbeats.isAlive(member.term()) && heartbeats.stanceOf(member.term()) != Readiness.STOPPING)
                 .count();
-        int soon = scaling.schedule().map(schedule -> schedule.soonNeeded(now)).orElse(0);
+        // An entry that is due may have to wait for its plan, and its machines must not go meanwhile.
+        int soon = scaling.schedule()
+                .map(schedule -> Math.max(
+                        schedule.soonNeeded(now), plans.sizes().dueBy(schedule).orElse(0)))
+                .orElse(0);
         return new JobStatus.Capacity(
                 scaling.describe(),
                 Math.max((int) busy, Math.max(candidates.wanted(), soon)),
@@ -172,17 +176,9 @@ final class Autoscaler {
         } else if (readings.size() < current.size() || !loads.isSettled() || candidates.hasOrphans()) {
             known = Workload.Condition.MOVING;
         }
-        policy.observe(context.nanos(), workload.measure(context.nanos(), readings, senders(), known));
-    }
-
-    /** By the stages' numbers in the job's topology, which is the order of its stages. */
-    private List<List<Integer>> senders() {
-        List<Stage<?, ?>> stages = context.job().stages();
-        return stages.stream()
-                .map(stage -> context.job().sendersTo(stage).stream()
-                        .map(stages::indexOf)
-                        .toList())
-                .toList();
+        policy.observe(
+                context.nanos(),
+                workload.measure(context.nanos(), readings, JobTopology.sendersByStage(context.job()), known));
     }
 
     private boolean followSchedule() {

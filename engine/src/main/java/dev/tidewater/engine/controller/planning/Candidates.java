@@ -7,6 +7,7 @@ import dev.tidewater.engine.controller.log.Memo;
 import dev.tidewater.engine.controller.membership.HeartbeatTracker;
 import dev.tidewater.engine.controller.membership.ReportWatch;
 import dev.tidewater.engine.keyspace.Term;
+import dev.tidewater.engine.protocol.Feature;
 import dev.tidewater.engine.protocol.JobStatus.Role;
 import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.StoreMarker;
@@ -74,6 +75,21 @@ final class Candidates {
     /** A rescale may overtake another, but not a drain. Only ranges that have nowhere else to go bring a drained worker back. */
     List<Term> undrained(List<Term> leaving) {
         return leaving.stream().filter(term -> !state.member(term).drained()).toList();
+    }
+
+    /**
+     * The workers that stay, with others in the places of those that have failed or are stopping. Spares come first. A worker that a
+     * shrink has released is called back rather than leave the job short.
+     */
+    List<Term> fillingVacancies(List<Term> staying, int wanted) {
+        List<Term> workers = fill(staying, wanted, List.of(Role.SPARE));
+        if (workers.size() >= wanted || !state.layout().has(Feature.RECORDED_DRAINS)) {
+            return workers;
+        }
+        List<Term> released = undrained(fill(List.of(), Integer.MAX_VALUE, List.of(Role.LEAVING))).stream()
+                .filter(term -> !heartbeats.isBeingReplaced(term))
+                .toList();
+        return choose(List.of(workers, released), wanted);
     }
 
     /** New owners would stand still until they had saved what the store lacks, so a move that can wait must. It cannot for a backlog that only a move would end. */

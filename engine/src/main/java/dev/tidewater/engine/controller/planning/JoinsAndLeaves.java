@@ -132,7 +132,7 @@ final class JoinsAndLeaves {
 
     private void fillVacancies(List<Term> staying, boolean isWorthAPlan) {
         if (plans.isHurried() && !useAllWorkers) {
-            List<Term> workers = candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
+            List<Term> workers = candidates.fillingVacancies(staying, candidates.wanted());
             // Spares that wake from a stall need no admission, but those that were fenced in it are just behind them.
             Set<Term> spares = workers.stream().skip(staying.size()).collect(Collectors.toSet());
             boolean isQuiet = hurriedJoins.isComplete(spares, false, context.nanos()) && admissions.isQuiet();
@@ -163,8 +163,7 @@ final class JoinsAndLeaves {
             // An outdated worker is given none of the lost ranges, so it cannot share them.
             if (staying.stream().anyMatch(candidates::isOutdated) || !share(staying)) {
                 int count = Math.max(staying.size(), candidates.wanted());
-                Proposal.Change failover =
-                        proposer.failover(staying, candidates.fill(staying, count, List.of(Role.SPARE)));
+                Proposal.Change failover = proposer.failover(staying, candidates.fillingVacancies(staying, count));
                 plans.enact(failover.wanting(wantedWith(failover.workers())), true);
             }
         }
@@ -190,7 +189,7 @@ final class JoinsAndLeaves {
         List<Term> leaving = having(candidates.stopping(), Role.ACTIVE);
         List<Term> workers = staying.isEmpty()
                 ? anyone(candidates.wanted())
-                : candidates.fill(staying, candidates.wanted(), List.of(Role.SPARE));
+                : candidates.fillingVacancies(staying, candidates.wanted());
         if (leaving.isEmpty() || workers.isEmpty()) {
             return Optional.empty();
         }

@@ -57,7 +57,13 @@ final class RangeProgress {
         /** The age of its oldest unanswered event, as of the last sample. */
         long oldestEventNanos;
 
-        /** Whether this leader has seen it move, or found it with nothing to do. Until then it may have been stalled for hours. */
+        /** Its offset at that sample. */
+        long sampledOffset = -1;
+
+        /** Where the partition ended when this leader first heard of the range. */
+        long firstEnd = -1;
+
+        /** Whether this leader has seen it get that far, or found it with nothing to do. Until then its input may be hours old. */
         boolean seenWell;
 
         Track(long now) {
@@ -71,6 +77,7 @@ final class RangeProgress {
     private final HeartbeatTracker heartbeats;
     private final StuckWorkers stuck;
     private final InputEnds ends;
+    private final PassedOnAges passedOn;
     private final long patienceNanos;
     private final Map<Epoch, Track> tracks = new HashMap<>();
 
@@ -80,6 +87,7 @@ final class RangeProgress {
         this.heartbeats = heartbeats;
         this.stuck = stuck;
         this.ends = new InputEnds(context);
+        this.passedOn = new PassedOnAges(context.job());
         // An ordinary failover takes less, and so does the wait for the next commit.
         this.patienceNanos = Math.max(MIN_PATIENCE.toNanos(), 4 * context.failureTimeoutNanos())
                 + 2 * context.settings().commitInterval().toNanos();
@@ -95,6 +103,12 @@ final class RangeProgress {
         Set<Integer> doubted = new TreeSet<>();
         long waitedNanos = 0;
         tracks.keySet().removeIf(epoch -> !state.isCurrent(epoch));
+        passedOn.beginRound();
+        for (EpochState epochState : state.epochStates()) {
+            if (epochState.isCurrent()) {
+                notePassedOn(epochState);
+            }
+        }
         for (EpochState epochState : state.epochStates()) {
             if (epochState.isCurrent()) {
                 RangeStatus range = statusOf(epochState);
@@ -115,13 +129,24 @@ final class RangeProgress {
                 Duration.ofNanos(waitedNanos).toMillis());
     }
 
+    private void notePassedOn(EpochState epochState) {
+        Track track = trackOf(epochState);
+        long offset = heartbeats.statusOf(epochState).map(RangeStatus::offset).orElse(-1L);
+        if (offset > track.sampledOffset) {
+            passedOn.note(state.layout().stageOf(epochState.range().partition()), track.oldestEventNanos);
+        }
+    }
+
     /** Records behind an open transaction have not arrived yet, and a preload file's offsets say nothing of Kafka's. */
-    private static void measureAge(RangeStatus range, Track track, long now) {
+    private void measureAge(RangeStatus range, Track track, long now) {
         if (range.offset() < 0 || range.waitsFor().equals(Optional.of(Wait.TRANSACTION))) {
             track.arrivals = new ArrivalTimes();
         } else if (range.lag() != RangeStatus.UNKNOWN) {
-            track.arrivals.onEnd(range.offset() + range.lag(), now);
+            int stage = state.layout().stageOf(range.range().partition());
+            track.arrivals.forgetBefore(range.offset());
+            track.arrivals.onEnd(range.offset() + range.lag(), now - passedOn.ageOnArrivalAt(stage));
         }
+        track.sampledOffset = range.offset();
         track.oldestEventNanos = track.arrivals.ageNanos(range.offset(), now);
     }
 
@@ -168,9 +193,11 @@ final class RangeProgress {
                 track.ownersLost = 0;
             }
             boolean heldByProducer = atWork && told.waitsFor().equals(Optional.of(Wait.TRANSACTION));
-            track.seenWell |= idle || heldByProducer || (track.offset != -1 && told.offset() != track.offset);
+            boolean hasMoved = track.offset != -1 && told.offset() != track.offset;
+            track.seenWell |= idle || heldByProducer || (hasMoved && told.offset() >= track.firstEnd);
             track.offset = told.offset();
             track.end = told.offset() + Math.max(0, told.lag());
+            track.firstEnd = track.firstEnd == -1 ? track.end : track.firstEnd;
             if (atWork && now - track.wellNanos < TRUST_NANOS) {
                 return told;
             }
@@ -251,8 +278,10 @@ final class RangeProgress {
                 next.offset = before.offset;
                 next.arrivals = before.arrivals.copy();
                 next.oldestEventNanos = before.oldestEventNanos;
+                next.sampledOffset = before.sampledOffset;
             }
             next.end = Math.max(next.end, before.end);
+            next.firstEnd = Math.max(next.firstEnd, before.firstEnd);
             next.ownersLost = Math.max(next.ownersLost, before.ownersLost);
             // The wait for the job's first plan is no stall.
             if (state.plan().number() > 0) {

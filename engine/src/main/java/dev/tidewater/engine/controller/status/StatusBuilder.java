@@ -159,7 +159,8 @@ public final class StatusBuilder {
                 ownersOf(partition),
                 all,
                 state.layout().hasCanonicalKeys(),
-                answersScans);
+                answersScans,
+                context.decisions().isSlow() && state.layout().has(Feature.DOUBTFUL_ROUTES));
     }
 
     private List<Grant.Source> ownersOf(int partition) {
@@ -307,9 +308,10 @@ public final class StatusBuilder {
         problems.addAll(stalls.problems());
         late.problem().ifPresent(problems::add);
         if (problems.isEmpty() && rangesOf(workers, unowned).anyMatch(ranges::isUnproven)) {
-            problems.add(JobProblem.CONTROLLER_TAKING_OVER.of(
-                    context.topics().job(),
-                    "the controller has just taken over, and has yet to see every range make progress"));
+            problems.add(
+                    JobProblem.CONTROLLER_TAKING_OVER.of(
+                            context.topics().job(),
+                            "the controller has just taken over, and has yet to see every range make progress through the input that it found waiting"));
         }
         return problems;
     }

@@ -51,6 +51,9 @@ public final class Client {
     /** Is in the answer of a controller while a savepoint is rewritten, which workers can help with. */
     public static final String MOVES_STATE = "is moving the savepoint's state to other partitions";
 
+    /** Is in the answer of a standby with a new graph, until the job has stopped for the change. */
+    public static final String NEEDS_OLD_CODE = "takes a leader with the job's old code";
+
     private static final String NO_OWNER = "the key's range has no owner now";
     private static final Duration PATIENCE = Duration.ofSeconds(4);
     private static final Duration PAUSE = Duration.ofMillis(20);
@@ -414,7 +417,8 @@ public final class Client {
     private <T extends Response> void tryController(Request request, Class<T> answer, Consumer<Result<T>> then) {
         int asked = likelyLeader;
         exchange.call(controllers.get(asked), "", request, answer, callTimeout, result -> {
-            isSeekingLeader = result instanceof Result.Failed;
+            isSeekingLeader = !(result instanceof Result.Ok<T>(T response))
+                    || (response instanceof Response.Owners owners && owners.mayBeDeposed());
             if (isSeekingLeader && likelyLeader == asked) {
                 likelyLeader = (asked + 1) % controllers.size();
             }

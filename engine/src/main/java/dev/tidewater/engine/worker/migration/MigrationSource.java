@@ -216,7 +216,7 @@ public final class MigrationSource {
             return position >= 0 && bytesLeft > 0
                     ? Optional.empty()
                     : Optional.of(new Response.WorkingSet(
-                            keys, position, state.workingSet().lacksKeys()));
+                            keys, position, state.workingSet().lacksKeys(), state.lacksSavedSet()));
         }
     }
 

@@ -124,6 +124,7 @@ public final class RangeState {
     private boolean warm;
     private boolean landed;
     private boolean frozen;
+    private boolean lacksSavedSet;
     private boolean closed;
 
     /** @param frozenCopies finds this term's closed epochs */
@@ -235,6 +236,11 @@ public final class RangeState {
 
     public Ancestry ancestry() {
         return ancestry;
+    }
+
+    /** Whether it was frozen while its cache still waited for the saved working set, which its successor then needs too. */
+    boolean lacksSavedSet() {
+        return lacksSavedSet;
     }
 
     WorkingSetCopy workingSet() {
@@ -391,6 +397,7 @@ public final class RangeState {
         frozen = true;
         upkeep.freeze();
         backend.freeze();
+        lacksSavedSet |= restore.isPending() && context.term().features().has(Feature.PENDING_SAVED_SETS);
         workingSet.stop();
         restore.stop();
         download.stop();

@@ -202,6 +202,7 @@ final class WorkingSetCopy {
 
     private void onPieceTaken(Source source, Response.WorkingSet piece) {
         positions.put(new PassOf(source.epoch(), pass), piece.nextPosition() >= 0 ? piece.nextPosition() : END);
+        failed |= piece.lacksSavedSet();
         if (pass == Pass.BRIEFS && piece.lacksKeys()) {
             askThoseBefore(source);
         }
