@@ -1,6 +1,6 @@
 # CN1. `rescale --wait` can exit with 0 in mid-move
 
-**Open.** A script may then switch off machines that still hold state. `drain --wait` does the same.
+**Fixed.** A script may then switch off machines that still hold state. `drain --wait` does the same.
 
 ## How it showed
 It was found in an outside test of 47b3386f1, on real processes. A late worker joined a growth, and the command exited 20 s before the last range had landed. When a worker died in a shrink, it exited 44 s early.
@@ -8,8 +8,8 @@ It was found in an outside test of 47b3386f1, on real processes. A late worker j
 ## Cause
 `Planning.follow` returns at any later plan, also one that only carries the same order on, and the exit code is then that of success.
 
-## Test
-`WaitForAPlanTest.alsoIfALateWorkerCausesAnotherPlan` is expected to fail. It passes with one plan.
+## Fix
+The command follows later plans until one has finished, since each inherits what was on its way. A `rescale` fails with 1 if a later plan wants another size.
 
-## A way around it
-Add `--json`, and go on only if `finished` is true. Otherwise wait until `status` shows a finished plan.
+## Test
+`WaitForAPlanTest.alsoIfALateWorkerCausesAnotherPlan` and `itFailsIfAnotherOrderHasChangedTheSize`.

@@ -1,6 +1,6 @@
 # PB10b. The chart's network policy shuts out a store on port 80
 
-**Open.** It takes an `http://` endpoint that names no port.
+**Fixed.** It takes an `http://` endpoint that names no port.
 
 ## How it showed
 It was found in an outside test of 47b3386f1, by rendering the chart. For `http://minio.storage.svc`, the policy did not open port 80.
@@ -8,8 +8,8 @@ It was found in an outside test of 47b3386f1, by rendering the chart. For `http:
 ## Cause
 `network.yaml` opens only a port that the endpoint spells out.
 
-## Test
-`ChartValuesIT.andForOneThatImpliesIt` is expected to fail. It passes if the endpoint names the port.
+## Fix
+An endpoint with no port opens 80 or 443, by its scheme.
 
-## A way around it
-Write `:80` in the endpoint.
+## Test
+`ChartValuesIT.andForOneThatImpliesIt`.

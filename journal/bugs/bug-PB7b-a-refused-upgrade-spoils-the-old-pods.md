@@ -1,6 +1,6 @@
 # PB7b. In the chart, an upgrade with a bad config spoils the old pods too
 
-**Open.** The rollout stops and the old pods run on, but none of them could restart, and none could be added.
+**Fixed.** The rollout stops and the old pods run on, but none of them could restart, and none could be added.
 
 ## How it showed
 It was found in an outside test of 47b3386f1, by rendering the chart. A parameter was misspelt, and the ConfigMap that the old pods mount gained it.
@@ -8,8 +8,8 @@ It was found in an outside test of 47b3386f1, by rendering the chart. A paramete
 ## Cause
 The ConfigMap has a fixed name, so every version of the pods mounts the newest.
 
-## Test
-`ChartValuesIT.theOldPodsOfAnUpgradeKeepTheirConfig` is expected to fail.
+## Fix
+The config file is an annotation of the pod's template, which a downward API volume mounts. A ConfigMap named after its hash would have had to be kept after each upgrade, and nothing would ever have deleted it.
 
-## A way around it
-Run `helm rollback` as soon as a rollout stops.
+## Test
+`ChartValuesIT.theOldPodsOfAnUpgradeKeepTheirConfig`. `ChartIT` applies the chart to a real API server and runs pods with that text. No kubelet has mounted it.

@@ -54,6 +54,7 @@ final class StoreRepairer {
     private List<Damage> damage = List.of();
     private Set<String> lostNames = Set.of();
     private Optional<String> inRepair = Optional.empty();
+    private boolean hasStoreAllItsFiles;
     private long refusedWrites;
     private int noticesWhileFull;
 
@@ -83,11 +84,17 @@ final class StoreRepairer {
                 && (ranges.isEmpty() || ranges.stream().anyMatch(RangeTask::isWaiting));
     }
 
+    /** Whether a file that an earlier term left here could be the last copy. Its range's new owner may not have fetched it yet. */
+    boolean mayHoldALastCopy() {
+        return !leftovers.isEmpty() && !hasStoreAllItsFiles;
+    }
+
     void onLost(List<SstFile> missing, ScrubStatus scrub) {
         damage = scrub.damage();
         List<SstFile> lost = Stream.concat(missing.stream(), damage.stream().map(Damage::run))
                 .distinct()
                 .toList();
+        hasStoreAllItsFiles = lost.isEmpty();
         long refused = localFiles.refusedWrites();
         noticesWhileFull = refused > refusedWrites || localFiles.cache().leftOutBytes() > 0 ? noticesWhileFull + 1 : 0;
         refusedWrites = refused;

@@ -12,6 +12,7 @@ import dev.tidewater.engine.protocol.Mend;
 import dev.tidewater.engine.protocol.Message;
 import dev.tidewater.engine.protocol.MetricChanges;
 import dev.tidewater.engine.protocol.Parts;
+import dev.tidewater.engine.protocol.Readiness;
 import dev.tidewater.engine.protocol.Request;
 import dev.tidewater.engine.protocol.Response;
 import dev.tidewater.engine.protocol.RpcEndpoint;
@@ -60,6 +61,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** One term: the epochs that it holds, and the turns that they take on the loop. */
@@ -98,6 +100,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     private final StoreGuard guard;
     private final CallTrace trace;
     private final StoreRepairer repairs;
+    private final Supplier<Readiness> readiness;
     private final WaysBack waysBack;
     private final Scrubber scrubber;
     private final JournalWaiver waiver;
@@ -111,6 +114,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     private volatile Optional<Epoch> newestEpoch = Optional.empty();
     private boolean stepScheduled;
+    private boolean isDismissed;
     private boolean hasEnded;
     private int firstToRun;
 
@@ -231,6 +235,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         this.holds = new TermHolds(clock, committer, snapshots, cuts);
         this.partCopies = new PartCopies(termContext, migration.replay());
         this.waiver = new JournalWaiver(committer, ranges.values());
+        this.readiness = worker.readiness();
         this.repairs = new StoreRepairer(termContext, leftovers, ranges.values(), committer::restatement);
         this.waysBack = new WaysBack(ports, migration.replay(), committer, ranges, () -> end(Ending.FENCED));
         this.scrubber = new Scrubber(
@@ -268,6 +273,7 @@ final class WorkerTerm implements RpcEndpoint.Handler {
         parts.onTick(waiver::tick);
         parts.onTick(() -> termContext.localFiles().cache().tick(this::openLayers));
         parts.onTick(() -> workingSets.tick(bytesToMove > 0));
+        parts.onTick(this::leaveIfFree);
     }
 
     private static Ports bounded(Ports ports, JobTopology layout) {
@@ -441,8 +447,9 @@ final class WorkerTerm implements RpcEndpoint.Handler {
     }
 
     private void take(Message.Assignment assignment) {
-        if (assignment.dismissed()) {
-            end(Ending.DISMISSED);
+        isDismissed = assignment.dismissed();
+        leaveIfFree();
+        if (hasEnded) {
             return;
         }
         if (assignment.layout().hasEnded()) {
@@ -573,6 +580,13 @@ final class WorkerTerm implements RpcEndpoint.Handler {
 
     private HeartbeatBuilder reports() {
         return reports;
+    }
+
+    /** One that has been told to stop goes at once, since its operator decides what becomes of its disk. */
+    private void leaveIfFree() {
+        if (isDismissed && (!repairs.mayHoldALastCopy() || readiness.get() == Readiness.STOPPING)) {
+            end(Ending.DISMISSED);
+        }
     }
 
     private void end(Ending ending) {

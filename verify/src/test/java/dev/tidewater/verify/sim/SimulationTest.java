@@ -3,7 +3,6 @@ package dev.tidewater.verify.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.adapters.runtime.Continuations;
-import dev.tidewater.engine.KnownBug;
 import dev.tidewater.engine.port.CoverageMark;
 import dev.tidewater.verify.Main;
 import dev.tidewater.verify.sim.check.IdReader;
@@ -29,9 +28,6 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    /** It meets an open bug, and has a test of its own. */
-    private static final long SEED_OF_LF1 = 974;
-
     @BeforeAll
     static void silenceTheEngine() {
         Trace.silence();
@@ -42,25 +38,12 @@ class SimulationTest {
         Campaign campaign = Campaign.run(SimulatedJob.LEDGER, 1, 2_000, CORES, _ -> {});
 
         assertThat(campaign.failures())
-                .filteredOn(failed -> failed.seed() != SEED_OF_LF1)
                 .extracting(failed -> "seed " + failed.seed() + ": " + failed.failure())
                 .isEmpty();
         assertThat(campaign.missedMarks())
                 .filteredOn(mark -> mark != ServiceOutageTest.RARE_PATH)
                 .isEmpty();
         assertThat(Campaign.MARKS.stream().map(Enum::name)).containsAll(countersOfTheTraps());
-    }
-
-    @Test
-    void aWorkerIsNotDismissedWithTheLastCopyOfAFile() {
-        Campaign campaign = Campaign.run(SimulatedJob.LEDGER, SEED_OF_LF1, 1, 1, _ -> {});
-
-        KnownBug.expectFailure(
-                "LF1",
-                "waiting for the workers to mend the store: it still lacks",
-                () -> assertThat(campaign.failures())
-                        .extracting(failed -> String.valueOf(failed.failure()))
-                        .isEmpty());
     }
 
     @Test

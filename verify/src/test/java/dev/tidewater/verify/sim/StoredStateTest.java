@@ -9,6 +9,7 @@ import dev.tidewater.engine.port.ObjectStore;
 import dev.tidewater.engine.port.Ports;
 import dev.tidewater.engine.port.Result;
 import dev.tidewater.engine.port.Tasks;
+import dev.tidewater.engine.protocol.Command;
 import dev.tidewater.engine.storage.savepoint.Catalog;
 import dev.tidewater.engine.storage.savepoint.OneFile;
 import dev.tidewater.engine.storage.savepoint.Savepoint;
@@ -61,6 +62,30 @@ class StoredStateTest extends StagedSavepoints {
         count(1);
         pass(60);
 
+        assertRight(3);
+    }
+
+    /** The store is audited every five seconds, so the worker comes back at each point between two audits. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6, 7, 8, 9})
+    void aWorkerThatIsReleasedAsItComesBackFirstUploadsWhatTheStoreHasLost(int secondsAway) {
+        Machine holder = cluster.workers().getFirst();
+        cluster.addWorker("heir");
+        pass(15);
+        holder.kill();
+        var _ = cluster.store().lose(cluster.store().runs());
+        pass(secondsAway);
+
+        cluster.boot(holder);
+        pass(1);
+        operator.client().command(new Command.Drain(holder.workerId()), _ -> {});
+        pass(30);
+
+        assertThat(operator.status().orElseThrow().workers())
+                .map(worker -> worker.info().id())
+                .containsExactly("heir");
+        count(1);
+        assertThat(problems()).isEmpty();
         assertRight(3);
     }
 
