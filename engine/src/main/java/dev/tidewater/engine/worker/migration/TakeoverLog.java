@@ -65,6 +65,9 @@ public final class TakeoverLog {
 
     void onDownloaded(List<SstView> layers) {
         restored = "a saved working set, " + Amounts.bytes(SstViews.bytes(layers)) + " in " + layers.size() + " runs";
+        if (!isOpen) {
+            LOG.info("{} fills its cache from its saved working set, since no old owner sends the keys in time", name);
+        }
         reached(Step.SET_DOWNLOADED);
     }
 
